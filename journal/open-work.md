@@ -49,6 +49,10 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 The console shows neither builds nor the level, the chart does not roll by itself, and no drill judges an upgrade's stalls. The crates' version is still 0.1.0.
 
+## Kafka's clients
+
+[Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
+
 ## The code and the manual
 
 - [The cursor and the saved state have one owner each](owners-of-state.md), but the fields of `Topic`, `Shard` and `Subscription` are still public. No check sees a rare change that is made and never recorded; a snapshot could be compared with a replay of the commits before it.

@@ -72,7 +72,7 @@ class Processes:
         with self.lock:
             require(not self.closed, "the run is over")
             process = subprocess.Popen(
-                list(map(str, command)), stdin=subprocess.DEVNULL, start_new_session=True, **options
+                list(map(str, command)), start_new_session=True, **{"stdin": subprocess.DEVNULL, **options}
             )
             self.started.add(process)
             return process

@@ -23,6 +23,7 @@ from devices import (
     will_after_revocation,
 )
 from harness import CONTROL, PROGRAMS, by_name
+from kafkas import kafka_tokens
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
 
@@ -377,6 +378,7 @@ def early_broker_denies_no_grant(_):
 SECONDS = 300
 CASES = by_name(
     early_broker_denies_no_grant,
+    kafka_tokens,
     *commands.CASES,
     *credentials.CASES,
     *logins.CASES,

@@ -19,6 +19,7 @@ mod disk;
 mod gathering;
 #[cfg(test)]
 mod holds;
+mod kafka;
 mod lane;
 #[cfg(test)]
 mod moves;
@@ -51,6 +52,10 @@ pub enum Target {
     ClientLimits,
     /// Hostile and mangled packets of MQTT, into a broker's lane.
     DevicePackets,
+    /// Kafka's requests, to a whole lane.
+    KafkaRequests,
+    /// One of Kafka's record batches, converted to an entry and back.
+    KafkaBatch,
     /// Mangled frames, into the storage protocol's decoder.
     StorageFrames,
     /// Well-formed requests with hostile values, into a storage node.
@@ -70,6 +75,9 @@ impl Target {
             Self::ClientCommands => (lane::client_commands, 2 << 20),
             Self::ClientLimits => (lane::client_commands_at_the_limits, 2 << 20),
             Self::DevicePackets => (devices::device_packets, 2 << 20),
+            Self::KafkaRequests => (kafka::kafka_requests, 16 << 20),
+            // The window of a decompressor is 8 MiB at most.
+            Self::KafkaBatch => (kafka::kafka_batch, 16 << 20),
             Self::StorageFrames => (decoders::storage_frames, 256 << 10),
             Self::StorageRequests => (node::storage_requests, 2 << 20),
             Self::Disk => (disk::replay, 2 << 20),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use kafka::Kafka;
 use lane::traffic::{Limits, Pacing, Traffic};
 use lane::turn::{Closing, Driver};
 use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
@@ -33,7 +34,7 @@ const BROKER: &str = "broker";
 const ROUNDS_MAX: usize = 10_000;
 
 pub struct Rig {
-    pub server: Server<Pulsar, Mqtt>,
+    pub server: Server<Pulsar, Mqtt, Kafka>,
     pub meta: MemoryStore,
     pub port: Port,
     pub now: Now,
@@ -54,7 +55,7 @@ pub struct Port {
     pub heard: Vec<Command>,
     /// All that was sent to any client, if somebody wants it.
     pub sent: Option<Vec<(ClientId, Command, Option<Body>)>>,
-    /// What devices have been sent.
+    /// What devices and Kafka's clients have been sent.
     pub packets: Vec<(ClientId, Vec<u8>)>,
     /// Only for those that read frames as a turn does.
     pub traffic: Option<lane::traffic::Traffic>,
@@ -104,8 +105,7 @@ impl Rig {
             standing: Standing { signed: call.id, is_member: true, ..Standing::default() },
         };
         meta.register_storage(NAME, record);
-        let (server, port) =
-            (Pulsar::alone(config.clone(), None, now).and(Mqtt::new(&config, None)), Port::default());
+        let (server, port) = (server_of(&config, now), Port::default());
         let (watched, state_reads) = Default::default();
         let mut rig = Self { server, meta, port, now, config, storage, watched, state_reads };
         rig.restart_broker();
@@ -153,7 +153,7 @@ impl Rig {
             rack: None,
         };
         self.meta.put_broker(BROKER, record);
-        self.server = Pulsar::alone(self.config.clone(), None, self.now).and(Mqtt::new(&self.config, None));
+        self.server = server_of(&self.config, self.now);
         self.port = Port { clients_opened: self.port.clients_opened, ..Port::default() };
         self.watched = self.meta.revision();
         self.meta
@@ -207,18 +207,14 @@ impl Rig {
     }
 
     pub fn connect_as(&mut self, version: &str, protocol_version: i32) -> ClientId {
-        self.port.clients_opened += 1;
-        let client = ClientId(self.port.clients_opened);
-        self.port.open.insert(client);
+        let client = self.port.open_next();
         self.input(Input::ClientOpened(client));
         self.send(client, Connect { client_version: version.into(), protocol_version, ..Default::default() });
         client
     }
 
     pub fn open_device(&mut self) -> ClientId {
-        self.port.clients_opened += 1;
-        let client = ClientId(self.port.clients_opened);
-        self.port.open.insert(client);
+        let client = self.port.open_next();
         self.input(Input::ClientOpened(client));
         self.server.pass_to_second(client, self.now);
         self.server.second.note_age(client, Default::default(), self.now.time);
@@ -314,6 +310,34 @@ impl Rig {
             }
         }
     }
+}
+
+fn server_of(config: &LaneConfig, now: Now) -> Server<Pulsar, Mqtt, Kafka> {
+    Pulsar::alone(config.clone(), None, now).and(Mqtt::new(config, None)).and_also(Kafka::new(config, None))
+}
+
+impl Port {
+    /// The id of a new connection.
+    pub fn open_next(&mut self) -> ClientId {
+        self.clients_opened += 1;
+        self.open.insert(ClientId(self.clients_opened));
+        ClientId(self.clients_opened)
+    }
+}
+
+impl kafka::Sockets for Port {
+    fn offer(&mut self, client: ClientId, bytes: &[u8]) -> bool {
+        let has_room = !self.is_congested(client);
+        self.packets.extend(has_room.then(|| (client, bytes.into())));
+        has_room
+    }
+
+    fn shut(&mut self, client: ClientId) {
+        self.close(client);
+    }
+
+    /// The rig has no admin API, so such a call waits until its connection ends.
+    fn administer(&mut self, _: (ClientId, u64), _: &str, _: Option<&str>, _: kafka::AdminRequest) {}
 }
 
 impl Clients for Port {

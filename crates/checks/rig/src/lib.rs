@@ -3,6 +3,7 @@
 mod choices;
 mod cluster;
 pub mod device;
+pub mod kafka;
 pub mod storage;
 
 pub use self::choices::Choices;

@@ -27,6 +27,7 @@ mod full_disks;
 mod growth;
 mod host;
 mod interruptions;
+mod kafka;
 mod late_rack;
 mod layout;
 mod lease;

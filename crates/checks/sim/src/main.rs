@@ -56,6 +56,9 @@ struct Args {
     /// Give every seed devices that speak MQTT, and not only one in sixteen.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
     devices: bool,
+    /// Give every seed Kafka's clients, and not only one in sixteen.
+    #[arg(long)]
+    kafka: bool,
     /// Fill every disk in the middle of each run.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices"])]
     full_disks: bool,
@@ -82,6 +85,8 @@ impl Args {
             |run| Run { bills: true, has_bucket: true, ..run }.execute()
         } else if self.full_disks {
             |run| Run { fills_disks: true, ..run }.execute()
+        } else if self.kafka {
+            |run| Run { has_kafka: true, ..run }.execute()
         } else if self.devices {
             |run| Run { has_devices: true, ..run }.execute()
         } else if self.upgrade {

@@ -33,6 +33,8 @@ pub enum Packet {
     Frame(Frame),
     /// The bytes of one packet of MQTT 5.
     Mqtt(bytes::Bytes),
+    /// Those of one request or answer of Kafka's protocol.
+    Kafka(bytes::Bytes),
     /// Asks the metadata store for its records, and then for each change.
     Watch,
     Changes(Vec<Change>),
@@ -408,6 +410,7 @@ impl fmt::Display for Packet {
             Self::Request(request) => format!("{request:?}"),
             Self::Reply(reply) => format!("{reply:?}"),
             Self::Frame(frame) => format!("{:?}", frame.command),
+            Self::Kafka(bytes) => format!("Kafka({bytes:?})"),
             Self::Mqtt(bytes) => format!("{:?}", mqtt_proto::v5::Packet::decode(bytes).ok().flatten()),
             other => format!("{other:?}"),
         };

@@ -18,6 +18,7 @@ use crate::dice::Dice;
 use crate::drill::Drill;
 use crate::fault::{Fault, Script};
 use crate::interruptions::Interruptions;
+use crate::kafka::KafkaClients;
 use crate::mirrors::Mirrors;
 use crate::routing::Routing;
 use crate::scenario::Scenario;
@@ -36,6 +37,8 @@ const FIXED_SEEDS: u64 = 100_000;
 const BILLING_EVERY: u64 = 8;
 /// And another in so many has devices.
 const DEVICES_EVERY: u64 = 16;
+/// And another has Kafka's clients.
+const KAFKA_EVERY: u64 = 16;
 /// The same for a routing service.
 const ROUTING_EVERY: u64 = 8;
 /// And for schemas.
@@ -71,6 +74,8 @@ pub struct Run {
     pub has_bucket: bool,
     /// The same for devices that speak MQTT.
     pub has_devices: bool,
+    /// The same for Kafka's clients.
+    pub has_kafka: bool,
     /// And for producers that bring schemas.
     pub has_schemas: bool,
     /// Whether the cluster begins at the first level. Most such runs finalize it while the faults go on.
@@ -117,6 +122,7 @@ impl Run {
             routes: seed >= FIXED_SEEDS && seed % ROUTING_EVERY == 6,
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
+            has_kafka: seed >= FIXED_SEEDS && seed % KAFKA_EVERY == 6,
             has_schemas: seed >= FIXED_SEEDS && seed % SCHEMAS_EVERY == 1,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             is_upgraded: seed >= FIXED_SEEDS && seed % 11 < UPGRADES_IN_ELEVEN,
@@ -197,6 +203,8 @@ impl Run {
         }
         let fleet = (self.has_devices || self.bug.is_some_and(Bug::needs_devices))
             .then(|| Fleet::draw(&mut scenario, Dice::new(!self.seed.rotate_left(16))));
+        let kafka = ((self.has_kafka || self.bug.is_some_and(Bug::needs_kafka)) && !is_upgraded)
+            .then(|| KafkaClients::draw(&mut scenario, Dice::new(!self.seed.rotate_left(20))));
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
@@ -215,6 +223,7 @@ impl Run {
         }
         // A restore goes back in time, and the devices would not.
         world.fleet = fleet.flatten().filter(|_| world.backup.is_none());
+        world.kafka = kafka.flatten().filter(|_| world.backup.is_none());
         if has_feed {
             world.add_feed(&mut feed_dice);
         } else if feed_dice.chance(0.4) {

@@ -49,7 +49,7 @@ impl Trace {
         encoded.clear();
         match packet {
             Packet::Frame(frame) => pulsar_wire::encode(&frame.command, frame.body.as_ref(), encoded),
-            Packet::Mqtt(bytes) => encoded.extend_from_slice(bytes),
+            Packet::Mqtt(bytes) | Packet::Kafka(bytes) => encoded.extend_from_slice(bytes),
             // Appends carry every entry that is stored, and those of the state ledger hold the saved records.
             Packet::Request(request) => protocol::encode(request, encoded),
             Packet::Reply(reply) => protocol::encode(reply, encoded),

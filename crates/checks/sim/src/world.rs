@@ -20,6 +20,7 @@ use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::fault::{Act, Nemesis};
 use crate::host::{Address, Host};
+use crate::kafka::{FIRST_KAFKA, KafkaClients};
 use crate::lease::Leases;
 use crate::limits_lease::LimitsLease;
 use crate::metadata::{Answer, Finding, Metadata, Rewritten, is_in_touch};
@@ -55,6 +56,7 @@ pub struct World {
     pub routing: Option<Routing>,
     pub backup: Option<Backup>,
     pub fleet: Option<Fleet>,
+    pub kafka: Option<KafkaClients>,
     pub leases: Leases,
     pub changes: Changes,
     pub limits_lease: LimitsLease,
@@ -90,6 +92,7 @@ impl World {
             routing: None,
             backup: None,
             fleet: None,
+            kafka: None,
             paused: BTreeMap::new(),
             events: 0,
             events_max: EVENTS_MAX,
@@ -139,6 +142,7 @@ impl World {
             .iter()
             .flat_map(Billing::hosts)
             .chain(self.fleet.iter().flat_map(Fleet::hosts))
+            .chain(self.kafka.iter().flat_map(KafkaClients::hosts))
             .chain(self.routing.iter().flat_map(Routing::hosts))
         {
             self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
@@ -216,6 +220,7 @@ impl World {
         self.clients.iter_mut().for_each(Client::wind_down);
         self.billing.iter_mut().for_each(Billing::wind_down);
         self.fleet.iter_mut().for_each(Fleet::wind_down);
+        self.kafka.iter_mut().for_each(KafkaClients::wind_down);
         self.routing.iter_mut().for_each(Routing::wind_down);
     }
 
@@ -255,6 +260,7 @@ impl World {
             .or_else(|| self.env.checker.first_owed())
             .or_else(|| self.billing.as_ref()?.unfinished())
             .or_else(|| self.fleet.as_ref()?.unfinished())
+            .or_else(|| self.kafka.as_ref()?.unfinished())
             .or_else(|| self.routing.as_ref()?.unfinished())
             .or_else(|| self.unfed())
     }
@@ -309,6 +315,9 @@ impl World {
             Event::Arrive(socket) => match env.network.address(socket).host {
                 Host::Broker(broker) => self.brokers[broker].on_arrival(env, socket),
                 Host::Storage(node) => self.storage[node].on_arrival(env, socket),
+                host @ Host::Client(FIRST_KAFKA..) => {
+                    self.kafka.as_mut().expect("it has hosts").on_arrival(env, host, socket)
+                }
                 host @ Host::Client(FIRST_DEVICE..) => {
                     self.fleet.as_mut().expect("it has hosts").on_arrival(env, host, socket)
                 }
@@ -325,6 +334,7 @@ impl World {
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
+                Host::Client(FIRST_KAFKA..) => self.kafka.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(FIRST_DEVICE..) => self.fleet.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(FIRST_HOST..) => self.billing.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(DEPOT..) => self.routing.as_mut().expect("it has hosts").tick(env, host),
@@ -385,6 +395,7 @@ impl World {
             .chain((0..self.clients.len()).map(Host::Client))
             .chain(self.billing.iter().flat_map(Billing::hosts))
             .chain(self.fleet.iter().flat_map(Fleet::hosts))
+            .chain(self.kafka.iter().flat_map(KafkaClients::hosts))
             .chain(self.routing.iter().flat_map(Routing::hosts))
             .chain([Host::Metadata])
             .collect()

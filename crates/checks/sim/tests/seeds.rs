@@ -31,6 +31,14 @@ fn the_fixed_seeds_keep_every_promise_with_a_bucket() {
 }
 
 #[test]
+fn the_fixed_seeds_keep_every_promise_to_kafkas_clients() {
+    let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { has_kafka: true, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "`sim --kafka --replay SEED` prints its trace");
+    assert!(tally.reached.contains_key("publish: a batch of Kafka's is resent"));
+}
+
+#[test]
 fn the_fixed_seeds_keep_every_promise_to_devices() {
     let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
     let tally = soak.execute_by(|run| Run { has_devices: true, ..run }.execute());
@@ -132,6 +140,7 @@ fn assert_caught(bug: Bug) {
     without.routes |= bug.needs_compaction();
     without.has_bucket |= bug.needs_bucket();
     without.has_devices |= bug.needs_devices();
+    without.has_kafka |= bug.needs_kafka();
     without.is_upgraded |= bug.needs_upgrade();
     without.has_schemas |= bug.needs_schemas();
     without.interrupts_requests |= bug.needs_interruptions();

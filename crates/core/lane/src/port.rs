@@ -36,6 +36,9 @@ pub enum Input {
     Admin(admin::RequestId, admin::Request),
     /// What has come of one of [`Lane::relays`](crate::Lane::relays).
     Relayed(admin::RequestId, admin::Outcome),
+    /// The admin API has answered the request with this number, which a protocol has made for this client. The status of
+    /// HTTP and the body follow.
+    Administered(ClientId, u64, u16, String),
     /// The broker doubts that clients can reach it. Those that have a producer or a consumer are to show that they can.
     Doubted,
     /// This broker has failed, so the connections that its door has relayed here are dead.
@@ -104,6 +107,8 @@ pub enum Response<'a> {
     Refused(u64, &'a Refusal),
     /// A coordinator's answer. `None` means that it has not been reached, and the call may or may not have been carried out.
     Coordinator(&'a CoordinatorCall, Option<transactions::Answer>),
+    /// See [`Input::Administered`].
+    Administered(u64, u16, String),
     /// A topic watcher has begun.
     WatchBegan {
         /// The id of the request that began it.

@@ -1,7 +1,7 @@
 //! What a client protocol implements, and how it borrows the lane.
 //!
 //! A protocol owns only its connections' sessions. Whatever one client asks may have the lane tell another something,
-//! and that one may speak the other protocol. So the lane is only lent together with a way out to all its clients.
+//! and that one may speak another protocol. So the lane is only lent together with a way out to all its clients.
 
 use ledger::{Now, Time};
 use topics::{Address, ClientId, Event, Events};
@@ -15,7 +15,7 @@ pub trait Sessions {
     /// One request, decoded.
     type Frame;
 
-    /// Whether a connection that begins with these bytes speaks this protocol. Only a server's second one is asked.
+    /// Whether a connection that begins with these bytes speaks this protocol. A server's first one is not asked.
     fn recognises(_first_bytes: &[u8]) -> bool {
         false
     }
@@ -77,7 +77,7 @@ pub trait Speaks<D>: Sessions {
         client: ClientId,
         frame: Self::Frame,
         now: Now,
-        lent: &mut Lent<impl Speaks<D>, D>,
+        lent: &mut Lent<impl Others<D>, D>,
     );
 
     /// Tells a client whose frames are being left unread that the broker is alive, and takes the client to be too.
@@ -85,10 +85,10 @@ pub trait Speaks<D>: Sessions {
     fn keep_alive(&mut self, client: ClientId, now: Time, driver: &mut D) -> bool;
 
     /// Tells a client why its connection is being closed, and closes it.
-    fn dismiss(&mut self, client: ClientId, why: Dismissal, reason: &str, lent: &mut Lent<impl Speaks<D>, D>);
+    fn dismiss(&mut self, client: ClientId, why: Dismissal, reason: &str, lent: &mut Lent<impl Others<D>, D>);
 
     /// Runs the sessions' timers. `now` is by the driver's clock, and `lane_time` by the lane's.
-    fn flush(&mut self, now: Now, lane_time: Time, lent: &mut Lent<impl Speaks<D>, D>);
+    fn flush(&mut self, now: Now, lane_time: Time, lent: &mut Lent<impl Others<D>, D>);
 }
 
 /// What [`Sessions::decode`] has found.
@@ -111,40 +111,68 @@ pub enum Dismissal {
     TooMany,
 }
 
-/// What a protocol has for the length of one call. `O` is the server's other protocol.
+/// What a protocol has for the length of one call. `O` is the server's [other protocols](Others).
 pub struct Lent<'a, O, D> {
     /// For whatever tells no client anything. The rest needs [`Lent::with`].
     pub lane: &'a mut Lane,
     /// The way to the sockets.
     pub driver: &'a mut D,
-    pub(crate) other: &'a mut O,
+    pub(crate) others: O,
 }
 
-impl<O, D> Lent<'_, O, D> {
-    /// The lane, and the way out to the clients of both protocols.
+impl<O: Others<D>, D> Lent<'_, O, D> {
+    /// The lane, and the way out to the clients of all protocols.
     #[inline(always)]
-    pub fn with<'a, S>(&'a mut self, own: &'a mut S) -> (&'a mut Lane, Wires<'a, S, O, D>) {
-        (self.lane, Wires { own, other: self.other, driver: self.driver })
+    pub fn with<'a, S>(&'a mut self, own: &'a mut S) -> (&'a mut Lane, LentWires<'a, S, O, D>) {
+        let (second, third) = self.others.both();
+        (self.lane, Wires { own, second, third, driver: self.driver })
+    }
+}
+
+type LentWires<'a, S, O, D> = Wires<'a, S, <O as Others<D>>::Second, <O as Others<D>>::Third, D>;
+
+/// The two protocols of a server besides the one that is being called.
+pub trait Others<D> {
+    /// One of them.
+    type Second: Speaks<D>;
+    /// The other.
+    type Third: Speaks<D>;
+
+    /// Lends them on.
+    fn both(&mut self) -> (&mut Self::Second, &mut Self::Third);
+}
+
+impl<X: Speaks<D>, Y: Speaks<D>, D> Others<D> for (&mut X, &mut Y) {
+    type Second = X;
+    type Third = Y;
+
+    #[inline(always)]
+    fn both(&mut self) -> (&mut X, &mut Y) {
+        (self.0, self.1)
     }
 }
 
 /// Passes all that a lane says to the protocol of the client that it is for.
-pub struct Wires<'a, S, O, D> {
+pub struct Wires<'a, S, X, Y, D> {
     pub(crate) own: &'a mut S,
-    pub(crate) other: &'a mut O,
+    pub(crate) second: &'a mut X,
+    pub(crate) third: &'a mut Y,
     pub(crate) driver: &'a mut D,
 }
 
 macro_rules! by_protocol {
     ($wires:ident, $client:expr, $($call:tt)*) => {
-        match $wires.other.has($client) {
-            true => $wires.other.wire($wires.driver).$($call)*,
-            false => $wires.own.wire($wires.driver).$($call)*,
+        if $wires.second.has($client) {
+            $wires.second.wire($wires.driver).$($call)*
+        } else if $wires.third.has($client) {
+            $wires.third.wire($wires.driver).$($call)*
+        } else {
+            $wires.own.wire($wires.driver).$($call)*
         }
     };
 }
 
-impl<S: Speaks<D>, O: Speaks<D>, D> Events for Wires<'_, S, O, D> {
+impl<S: Speaks<D>, X: Speaks<D>, Y: Speaks<D>, D> Events for Wires<'_, S, X, Y, D> {
     /// It is inlined so that each caller keeps only the protocol's arm for its own event.
     #[inline(always)]
     fn emit(&mut self, to: Address, event: Event<'_>) {
@@ -162,7 +190,7 @@ impl<S: Speaks<D>, O: Speaks<D>, D> Events for Wires<'_, S, O, D> {
 
     #[inline(always)]
     fn prefetch(&mut self, client: ClientId) {
-        // Finding the client's protocol would be a trip to memory, and both have the one driver.
+        // Finding the client's protocol would be a trip to memory, and all have the one driver.
         self.own.wire(self.driver).prefetch(client);
     }
 
@@ -171,7 +199,7 @@ impl<S: Speaks<D>, O: Speaks<D>, D> Events for Wires<'_, S, O, D> {
     }
 }
 
-impl<S: Speaks<D>, O: Speaks<D>, D: Peers> Protocol for Wires<'_, S, O, D> {
+impl<S: Speaks<D>, X: Speaks<D>, Y: Speaks<D>, D: Peers> Protocol for Wires<'_, S, X, Y, D> {
     fn respond(&mut self, client: ClientId, response: Response<'_>) {
         by_protocol!(self, client, respond(client, response))
     }
@@ -185,7 +213,7 @@ impl<S: Speaks<D>, O: Speaks<D>, D: Peers> Protocol for Wires<'_, S, O, D> {
     }
 }
 
-/// The second protocol of a server that has only one. It has no connections, so all tests for it compile to nothing.
+/// Stands for a protocol that a server lacks. It has no connections, so all tests for it compile to nothing.
 #[derive(Debug)]
 pub struct Absent;
 
@@ -227,7 +255,7 @@ impl<D: Peers> Speaks<D> for Absent {
         Nobody(driver)
     }
 
-    fn on_frame(&mut self, _: ClientId, frame: Self::Frame, _: Now, _: &mut Lent<impl Speaks<D>, D>) {
+    fn on_frame(&mut self, _: ClientId, frame: Self::Frame, _: Now, _: &mut Lent<impl Others<D>, D>) {
         match frame {}
     }
 
@@ -235,9 +263,9 @@ impl<D: Peers> Speaks<D> for Absent {
         false
     }
 
-    fn dismiss(&mut self, _: ClientId, _: Dismissal, _: &str, _: &mut Lent<impl Speaks<D>, D>) {}
+    fn dismiss(&mut self, _: ClientId, _: Dismissal, _: &str, _: &mut Lent<impl Others<D>, D>) {}
 
-    fn flush(&mut self, _: Now, _: Time, _: &mut Lent<impl Speaks<D>, D>) {}
+    fn flush(&mut self, _: Now, _: Time, _: &mut Lent<impl Others<D>, D>) {}
 }
 
 /// The way out to the clients of [`Absent`].

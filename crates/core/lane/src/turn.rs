@@ -14,7 +14,7 @@ use topics::ClientId;
 
 use crate::port::{Input, LinkId, Peers};
 use crate::server::{Server, ServerInput};
-use crate::sessions::{Decoded, Lent, Sessions, Speaks};
+use crate::sessions::{Decoded, Lent, Others, Sessions, Speaks};
 use crate::traffic::{TimeSlice, Traffic, Verdict, Work};
 
 /// What a turn needs of the sockets and the clock.
@@ -64,7 +64,7 @@ pub enum Step {
     Throttled,
 }
 
-impl<A: Sessions, B: Sessions> Server<A, B> {
+impl<A: Sessions, B: Sessions, C: Sessions> Server<A, B, C> {
     /// Asks for what is kept about a client, so that it arrives while the driver reads that client's socket.
     #[inline]
     pub fn prefetch(&self, client: ClientId) {
@@ -85,10 +85,14 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         if self.chooses_second(slice.client(), bytes, now) {
             let (second, ref mut lent) = self.lend_to_second(driver);
             read(second, now, slice, bytes, lent)
+        } else if self.chooses_third(slice.client(), bytes, now) {
+            let (third, ref mut lent) = self.lend_to_third(driver);
+            read(third, now, slice, bytes, lent)
         } else {
             let (first, ref mut lent) = self.lend_to_first(driver);
             read(first, now, slice, bytes, lent)
@@ -107,6 +111,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         let (first, ref mut lent) = self.lend_to_first(driver);
         take(first, now, slice, work, receive, lent)
@@ -117,6 +122,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         for client in driver.traffic().keep_alives(now.time) {
             self.handle(now, ServerInput::ClientThrottled(client), driver);
@@ -133,7 +139,8 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
             self.handle(now, closed, driver);
         }
         driver.write();
-        for client in self.lane.take_rested().into_iter().chain(self.second.take_relieved()) {
+        let relieved = self.second.take_relieved().into_iter().chain(self.third.take_relieved());
+        for client in self.lane.take_rested().into_iter().chain(relieved) {
             if driver.traffic().end_rest(client) {
                 driver.resume(client);
             }
@@ -153,7 +160,7 @@ fn read<S: Speaks<D>, D: Driver>(
     now: Now,
     slice: &mut TimeSlice,
     bytes: &[u8],
-    lent: &mut Lent<impl Speaks<D>, D>,
+    lent: &mut Lent<impl Others<D>, D>,
 ) -> Decoded<Step> {
     match S::decode(bytes) {
         Decoded::Frame(frame, length) => {
@@ -171,7 +178,7 @@ fn take<S: Speaks<D>, D: Driver>(
     slice: &mut TimeSlice,
     work: Work,
     receive: impl FnOnce(&mut D) -> S::Frame,
-    lent: &mut Lent<impl Speaks<D>, D>,
+    lent: &mut Lent<impl Others<D>, D>,
 ) -> Step {
     let client = slice.client();
     if lent.lane.must_run_gathered(client, work) {
@@ -201,7 +208,7 @@ fn take<S: Speaks<D>, D: Driver>(
     Step::Next
 }
 
-fn run_gathered<S: Speaks<D>, D: Driver>(sessions: &mut S, lent: &mut Lent<impl Speaks<D>, D>) {
+fn run_gathered<S: Speaks<D>, D: Driver>(sessions: &mut S, lent: &mut Lent<impl Others<D>, D>) {
     let (lane, wires) = &mut lent.with(sessions);
     lane.run_gathered(wires);
 }

@@ -13,14 +13,15 @@ use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 use crate::{Body, Metadata};
 
 /// No larger payload is decompressed. Clients end a batch at 128 KiB by default, and always at the size of a message.
-pub(crate) const UNCOMPRESSED_BYTES_MAX: usize = 16 << 20;
+pub const UNCOMPRESSED_BYTES_MAX: usize = 16 << 20;
 /// Nor is one that claims to grow by more than this factor.
 const GROWTH_MAX: usize = 1024;
 /// A payload may have this many blocks, and one more for so many bytes that it holds. Encoders make far larger ones.
 const BLOCKS_ASSURED: usize = 16;
 const BYTES_PER_BLOCK: usize = 4 << 10;
 
-const LZ4: u32 = 1;
+/// The number of LZ4 in [`Metadata::compression`].
+pub const LZ4: u32 = 1;
 const ZLIB: u32 = 2;
 const ZSTD: u32 = 3;
 const SNAPPY: u32 = 4;

@@ -5,7 +5,7 @@ use crate::metadata::{DEVICE_STAMP, NONCE, PUBLISH_TIME, split};
 use crate::{Body, Metadata};
 
 pub(crate) const PROPERTIES: u64 = 4;
-const EVENT_TIME: u64 = 12;
+pub(crate) const EVENT_TIME: u64 = 12;
 
 /// What a topic's owner adds to a device's message. A takeover learns from it alone what the device has had stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

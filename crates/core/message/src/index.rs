@@ -3,7 +3,7 @@
 
 use crate::Body;
 use crate::fields::{put_sized, without};
-use crate::metadata::{INDEX, split};
+use crate::metadata::{INDEX, SERIES, split};
 
 /// How the field begins: its tag, and a length of eight.
 const KEY: [u8; 3] = [(INDEX << 3) as u8 | 0x82, (INDEX >> 4) as u8, 8];
@@ -28,6 +28,12 @@ impl Body {
     pub fn without_index(&self) -> Self {
         let (metadata, payload) = split(&self.bytes).unwrap_or_default();
         Self::join(&[&without(INDEX, metadata)], payload)
+    }
+
+    /// The same for a [series](crate::Series), which only the broker may write too.
+    pub fn without_series(&self) -> Self {
+        let (metadata, payload) = split(&self.bytes).unwrap_or_default();
+        Self::join(&[&without(SERIES, metadata)], payload)
     }
 }
 

@@ -14,6 +14,8 @@ pub mod fields;
 mod index;
 mod key_hash;
 mod metadata;
+mod parts;
+mod series;
 mod source;
 mod thinning;
 mod token;
@@ -22,12 +24,15 @@ mod unpacking;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
+pub use compression::{LZ4, UNCOMPRESSED_BYTES_MAX};
 pub use device::{DeviceStamp, EXPIRY_SECONDS};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{
     BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
 };
+pub use parts::{Part, PartProperties};
+pub use series::Series;
 pub use thinning::{Batched, append_keyed_to_batch};
 pub use token::with_token;
 pub use transaction::TransactionId;

@@ -1,8 +1,8 @@
 //! A message's metadata as a borrowed view. A broker reads it for every message, so reading is one
 //! pass with no allocation.
 
-use crate::Malformed;
 use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized};
+use crate::{Malformed, Series};
 
 /// The most messages that one batch may hold.
 pub const BATCH_MESSAGES_MAX: u32 = 1 << 20;
@@ -17,7 +17,7 @@ pub(crate) const UNCOMPRESSED_SIZE: u64 = 9;
 pub(crate) const BATCH_SIZE: u64 = 11;
 pub(crate) const ENCRYPTION_KEYS: u64 = 13;
 pub(crate) const SCHEMA_VERSION: u64 = 16;
-const PARTITION_KEY_IS_BASE64: u64 = 17;
+pub(crate) const PARTITION_KEY_IS_BASE64: u64 = 17;
 const ORDERING_KEY: u64 = 18;
 const DELIVER_AT: u64 = 19;
 const MARKER_TYPE: u64 = 20;
@@ -40,6 +40,8 @@ pub(crate) const DEVICE_STAMP: u64 = 2040;
 pub(crate) const NONCE: u64 = 2039;
 /// Nor this one, which only the entries of a topic that counts its messages have.
 pub(crate) const INDEX: u64 = 2038;
+/// Nor this one, which only the batches of Kafka's producers have.
+pub(crate) const SERIES: u64 = 2037;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -100,6 +102,8 @@ pub struct Metadata<'a> {
     pub has_device_stamp: bool,
     /// The bytes of its [index](Self::index), once the broker has added that.
     pub index_bytes: Option<&'a [u8; 8]>,
+    /// The bytes of its [series](Self::series).
+    pub series_bytes: Option<&'a [u8; 14]>,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -152,6 +156,7 @@ impl<'a> Metadata<'a> {
                     metadata.index_bytes = index.try_into().ok().or(Some(&[0; 8]))
                 }
                 (INDEX, _) => metadata.index_bytes = Some(&[0; 8]),
+                (SERIES, Value::Bytes(series)) => metadata.series_bytes = series.try_into().ok(),
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -178,6 +183,11 @@ impl<'a> Metadata<'a> {
     /// The index of its first message, if [it says one](crate::Body::with_index).
     pub fn index(&self) -> Option<u64> {
         self.index_bytes.copied().map(u64::from_le_bytes)
+    }
+
+    /// Where it lies among its producer's batches, if it has come by Kafka's protocol.
+    pub fn series(&self) -> Option<Series> {
+        self.series_bytes.map(Series::from_bytes)
     }
 
     /// How many indices the entry takes. A chunked message has its index at its last chunk.
@@ -227,6 +237,7 @@ impl<'a> Metadata<'a> {
         }
         self.token.inspect(|token| put_bytes(TOKEN, token, out));
         self.transaction.inspect(|id| put_bytes(TRANSACTION, &id[..], out));
+        self.series_bytes.inspect(|series| put_bytes(SERIES, &series[..], out));
         let uuid = self.chunk.map(|chunk| chunk.uuid);
         for (tag, bytes) in
             [(PARTITION_KEY, self.partition_key), (ORDERING_KEY, self.ordering_key), (CHUNK_UUID, uuid)]

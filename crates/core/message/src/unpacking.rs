@@ -214,7 +214,7 @@ fn described(entry: &Body, metadata: &Metadata, earlier: &[Body]) -> Body {
     entry.with_properties(properties.iter().map(|(name, value)| (*name, value.as_str())))
 }
 
-fn fields_of(bytes: &[u8], wanted: u64) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn fields_of(bytes: &[u8], wanted: u64) -> impl Iterator<Item = &[u8]> {
     Fields::new(bytes).map_while(Result::ok).filter_map(move |field| match field {
         (tag, Value::Bytes(value)) if tag == wanted => Some(value),
         _ => None,

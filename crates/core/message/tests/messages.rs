@@ -8,6 +8,7 @@ fn every_field_of_the_metadata_survives() {
         source_slot: None,
         has_device_stamp: false,
         index_bytes: None,
+        series_bytes: Some(&[7; 14]),
         producer_name: "p",
         sequence_id: u64::MAX,
         highest_sequence_id: 2,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lane::traffic::Work;
 use lane::{
-    ClientId, Decoded, Dismissal, Lane, LaneConfig, Lent, Peers, Protocol, Response, Sessions, Speaks,
+    ClientId, Decoded, Dismissal, Lane, LaneConfig, Lent, Others, Peers, Protocol, Response, Sessions, Speaks,
 };
 use ledger::{Now, Time};
 use mqtt_proto::v5::DisconnectReasonCode as Code;
@@ -69,7 +69,7 @@ impl Mqtt {
         self.edges.take_in(client, mover, &mut Cx { lane, driver })
     }
 
-    fn report_hang_ups<D: Devices + Peers>(&mut self, lent: &mut Lent<impl Speaks<D>, D>) {
+    fn report_hang_ups<D: Devices + Peers>(&mut self, lent: &mut Lent<impl Others<D>, D>) {
         while let Some(client) = self.edges.hung_up.pop() {
             let (lane, wires) = &mut lent.with(self);
             lane.client_closed(client, wires);
@@ -80,7 +80,7 @@ impl Mqtt {
     fn exchange_notes<D: Devices + Peers>(
         &mut self,
         (homes, owner): &mut (Homes, Owner),
-        lent: &mut Lent<impl Speaks<D>, D>,
+        lent: &mut Lent<impl Others<D>, D>,
     ) -> bool {
         self.edges.speak(&mut Cx { lane: lent.lane, driver: lent.driver });
         owner.note_clock(lent.driver.is_clock_trusted());
@@ -171,7 +171,7 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
     }
 
     #[inline(never)]
-    fn on_frame(&mut self, client: ClientId, frame: Frame, _: Now, lent: &mut Lent<impl Speaks<D>, D>) {
+    fn on_frame(&mut self, client: ClientId, frame: Frame, _: Now, lent: &mut Lent<impl Others<D>, D>) {
         self.edges.on_frame(client, &frame, &mut Cx { lane: lent.lane, driver: lent.driver });
         self.report_hang_ups(lent);
     }
@@ -185,7 +185,7 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
         client: ClientId,
         why: Dismissal,
         reason: &str,
-        lent: &mut Lent<impl Speaks<D>, D>,
+        lent: &mut Lent<impl Others<D>, D>,
     ) {
         let code = match why {
             Dismissal::Malformed => Code::MalformedPacket,
@@ -199,7 +199,7 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
         self.report_hang_ups(lent);
     }
 
-    fn flush(&mut self, _: Now, now: Time, lent: &mut Lent<impl Speaks<D>, D>) {
+    fn flush(&mut self, _: Now, now: Time, lent: &mut Lent<impl Others<D>, D>) {
         let is_crowded = self.shards.as_ref().is_some_and(|shards| shards.1.is_crowded());
         if now < self.tick_at && !self.has_news(lent.lane) && !is_crowded {
             return;

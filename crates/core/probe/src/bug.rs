@@ -44,6 +44,36 @@ pub enum Bug {
     /// A deposed owner says at which index its topic ends.
     #[strum(props(caught_by = "an_owner_that_can_confirm_nothing_locates_nothing"))]
     LocateWithoutBarrier,
+    /// A topic takes any batch for the first of a producer of Kafka's that it does not know.
+    #[strum(props(caught_by = "a_second_batch_is_not_stored_before_the_first"))]
+    UnknownProducerBeginsAnywhere,
+    /// The resend of such a batch is answered while the original is not confirmed.
+    #[strum(props(caught_by = "a_resend_waits_for_its_original"))]
+    ResendAnsweredAtOnce,
+    /// A takeover does not note the batches beyond the checkpoint.
+    #[strum(props(needs = "kafka"))]
+    ReplayForgetsSeries,
+    /// A group's subscription follows a commit that a later one has overtaken.
+    #[strum(props(caught_by = "a_late_letter_does_not_move_a_hold_past_its_commit"))]
+    LateFollowCounts,
+    /// A batch of Kafka's that may have been appended is refused for good when its shard moves.
+    #[strum(props(needs = "kafka"))]
+    AppendedBatchIsRefused,
+    /// A member is given its assignment before that is saved.
+    #[strum(props(caught_by = "an_assignment_is_told_only_once_it_is_saved"))]
+    SyncBeforeSaved,
+    /// A commit is taken from a member of an earlier generation.
+    #[strum(props(caught_by = "a_member_that_has_been_replaced_commits_nothing"))]
+    FormerMemberCommits,
+    /// A first commit, or one that goes back, does not wait for its hold.
+    #[strum(props(caught_by = "a_commit_that_goes_back_waits_for_its_hold"))]
+    CommitBeforeHold,
+    /// A commit is answered before it is durable.
+    #[strum(props(needs = "kafka"))]
+    CommitBeforeSaved,
+    /// A home that has been deposed tells a group's offsets.
+    #[strum(props(caught_by = "offsets_are_told_only_after_a_barrier"))]
+    OffsetsWithoutBarrier,
     /// A source's checkpoint passes entries whose pointers are not confirmed, and nothing says so.
     #[strum(props(caught_by = "a_checkpoint_that_is_ahead_of_its_pointers_says_so"))]
     CheckpointAheadOfPointers,
@@ -583,6 +613,11 @@ pub enum Bug {
 }
 
 impl Bug {
+    /// Whether only Kafka's clients can meet it.
+    pub fn needs_kafka(self) -> bool {
+        self.get_str("needs") == Some("kafka")
+    }
+
     /// Whether only devices can meet it.
     pub fn needs_devices(self) -> bool {
         self.get_str("needs") == Some("devices")

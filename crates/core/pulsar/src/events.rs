@@ -135,7 +135,7 @@ impl<C: Clients> Events for Wire<'_, C> {
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
             // No command of Pulsar's goes by indices.
-            Event::Located(..) => return,
+            Event::Located(..) | Event::Placed(..) => return,
             Event::LastId(request_id, last) => {
                 if let Some(quirks) = self.quirks(to.client) {
                     quirks.on_answer(to.attachment, request_id);
@@ -212,6 +212,8 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
                 WatchTopicsSuccess { request_id, watcher_id, topics_hash: topics_hash(&topics), topics }
                     .into()
             }
+            // It is for a client of Kafka's that has gone.
+            Response::Administered(..) => return,
             Response::WatchChanged { watcher_id, added, removed } => {
                 // A hash would need the whole list, and clients take an empty one as none.
                 WatchedTopicsChange { watcher_id, added, removed, topics_hash: String::new() }.into()

@@ -5,8 +5,8 @@ use std::time::Duration;
 use budget::LogRate;
 use lane::traffic::Work;
 use lane::{
-    ClientId, ClientTable, Decoded, Dismissal, Lane, LaneConfig, Lent, Peers, Protocol, Server, Sessions,
-    Speaks,
+    ClientId, ClientTable, Decoded, Dismissal, Lane, LaneConfig, Lent, Others, Peers, Protocol, Server,
+    Sessions, Speaks,
 };
 use ledger::{ClusterId, Now, Time};
 use pulsar_wire::{
@@ -88,7 +88,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
     }
 
     #[inline]
-    fn on_frame(&mut self, client: ClientId, frame: Frame, now: Now, out: &mut Lent<impl Speaks<D>, D>) {
+    fn on_frame(&mut self, client: ClientId, frame: Frame, now: Now, out: &mut Lent<impl Others<D>, D>) {
         let Some(session) = self.sessions.get_mut(client) else { return };
         let is_from_outside = session.is_connected && !session.is_relay;
         if is_from_outside
@@ -185,7 +185,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         true
     }
 
-    fn dismiss(&mut self, client: ClientId, why: Dismissal, reason: &str, out: &mut Lent<impl Speaks<D>, D>) {
+    fn dismiss(&mut self, client: ClientId, why: Dismissal, reason: &str, out: &mut Lent<impl Others<D>, D>) {
         let error = match why {
             Dismissal::Malformed => ServerError::NotAllowed,
             Dismissal::TooMany => ServerError::TooManyRequests,
@@ -194,7 +194,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         self.close(client, out);
     }
 
-    fn flush(&mut self, now: Now, lane_time: Time, out: &mut Lent<impl Speaks<D>, D>) {
+    fn flush(&mut self, now: Now, lane_time: Time, out: &mut Lent<impl Others<D>, D>) {
         let reviewed = self.tokens.as_mut().map(|tokens| tokens.review(&mut self.sessions, now));
         for (client, judgement) in reviewed.into_iter().flatten() {
             self.carry_out(client, judgement, None, out);
@@ -254,7 +254,7 @@ impl Pulsar {
         client: ClientId,
         reaction: Reaction,
         now: Time,
-        out: &mut Lent<impl Speaks<D>, D>,
+        out: &mut Lent<impl Others<D>, D>,
     ) {
         match reaction {
             Reaction::HangUp => self.close(client, out),
@@ -270,7 +270,7 @@ impl Pulsar {
         &mut self,
         client: ClientId,
         mut connect: Box<Connect>,
-        out: &mut Lent<impl Speaks<D>, D>,
+        out: &mut Lent<impl Others<D>, D>,
     ) {
         let session = self.sessions.get_mut(client).expect("it has just sent a command");
         let mark = Mark::take(&mut connect, self.cluster);
@@ -318,7 +318,7 @@ impl Pulsar {
         client: ClientId,
         reason: &str,
         now: Time,
-        out: &mut Lent<impl Speaks<D>, D>,
+        out: &mut Lent<impl Others<D>, D>,
     ) {
         if self.log_rate.allows(now) {
             tracing::warn!(client = client.0, "closing a client's connection: {reason}");
@@ -331,7 +331,7 @@ impl Pulsar {
         client: ClientId,
         judgement: Judgement,
         command: Option<&Command>,
-        out: &mut Lent<impl Speaks<D>, D>,
+        out: &mut Lent<impl Others<D>, D>,
     ) {
         let subject = match (self.sessions.get_mut(client).and_then(|session| session.subject()), command) {
             (None, Some(Command::Connect(connect))) => {
@@ -355,7 +355,7 @@ impl Pulsar {
         }
     }
 
-    fn close<D: Clients + Peers>(&mut self, client: ClientId, out: &mut Lent<impl Speaks<D>, D>) {
+    fn close<D: Clients + Peers>(&mut self, client: ClientId, out: &mut Lent<impl Others<D>, D>) {
         Wire(out.driver, &mut self.sessions).close(client);
         if self.sessions.remove(client).is_some() {
             let (lane, wire) = &mut out.with(self);

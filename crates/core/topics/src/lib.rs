@@ -15,7 +15,7 @@
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
 //! - `coordinator/` decides transactions, and `withheld.rs` knows which entries they keep from consumers.
-//! - `sessions/` is what a topic keeps for devices.
+//! - `sessions/` is what a topic keeps for devices, and `homed_groups.rs` what it keeps for Kafka's consumer groups.
 //! - `compaction/` makes a topic's tables.
 //! - `backlog/` weighs what a subscription has not acked.
 //! - `subscription/` is one subscription, with its consumers, its dispatcher and its seek.
@@ -44,6 +44,7 @@ mod expected_clients;
 mod feed;
 #[cfg(test)]
 mod golden;
+mod homed_groups;
 mod ledger_list;
 mod log;
 mod marked_ends;
@@ -70,12 +71,14 @@ pub use self::api::{
     Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, InTransaction, Labels, LastId,
     Located, Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Progress, Rate, Redeliver,
     Refusal, RefusalKind, Request, Role, Scale, SeekTarget, SendId, StartAt, SubscriptionKind, Target,
-    Weight, admin, census, devices, transactions,
+    Unplaced, Weight, admin, census, devices, groups, transactions,
 };
 pub use self::connections::Connections;
 pub use self::entries::{has_tag, is_stand_in, position_of};
+pub use self::homed_groups::StoredGroup;
 pub use self::operations::attach::validate;
 pub use self::operations::devices::DeviceStore;
+pub use self::operations::groups::GroupStore;
 pub use self::operations::invariants::Totals;
 pub use self::operations::prefetch::Errand;
 pub use self::operations::requests::Sequel;

@@ -9,6 +9,7 @@ mod compaction;
 mod devices;
 mod entries;
 mod feed;
+mod groups;
 mod quirks;
 mod subscription_id;
 mod transactions;
@@ -31,8 +32,9 @@ pub use self::compaction::{
 pub use self::devices::{
     DeviceRecord, DueWill, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
 };
-pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
+pub use self::entries::{EntriesRecord, SavedBatch, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, IndexedPointer, Pointer};
+pub use self::groups::{Commit, GroupPartition, GroupRecord, SavedGroup, SavedMember};
 pub use self::quirks::{FormerUse, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};
@@ -143,6 +145,8 @@ pub enum Record {
     FormerSubscriptions(FormerNames),
     /// Whether the topic is a partition that may lack what a growth had given it.
     AwaitsInheritance(bool),
+    /// The topic stands for a home, which keeps the consumer group with this namespace and name.
+    Group(SmolStr, Box<GroupRecord>),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -341,6 +341,30 @@ impl Topics {
     }
 }
 
+/// What is asked for consumer groups. The shard must be ready.
+impl Topics {
+    /// Those of a home, if it exists.
+    pub fn group_store(
+        &mut self,
+        home: &TopicName,
+        open: ledger::GenerationId,
+        now: Now,
+    ) -> Option<crate::GroupStore<'_>> {
+        let ledger = self.shard.table.find(home)?;
+        Some(crate::GroupStore::new(self.ready(), ledger, open, now))
+    }
+
+    /// Whether a home has any.
+    pub fn has_groups(&self, home: &TopicName) -> bool {
+        self.shard.table.find(home).is_some_and(|ledger| self.shard.table[ledger].groups.is_some())
+    }
+
+    /// Takes a letter from a group's home.
+    pub fn on_follow(&mut self, follow: Box<crate::groups::Follow>, cx: &mut Context<impl Log, impl Events>) {
+        crate::operations::groups::on_follow(self.ready(), follow, cx);
+    }
+}
+
 /// What the lane wants to know.
 impl Topics {
     /// Whether the shard has this topic.

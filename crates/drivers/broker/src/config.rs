@@ -48,6 +48,12 @@ pub struct Config {
     // Add the origins of your own pages (`journal/mqtt-over-websocket.md`).
     #[serde(default)]
     pub mqtt_origins: Vec<String>,
+    /// Whether every new topic numbers its messages for Kafka's clients from the start. Otherwise a topic does so from its first
+    /// such client on, and the offsets of its earlier messages are far apart. Those clients are served either way, at `listen`.
+    // It makes lags exact from the first message. It is off by default because every entry is then copied once more, and
+    // grows by 11 bytes. Turn it on where Kafka's clients will read what others write (`journal/kafka-offsets.md`).
+    #[serde(default)]
+    kafka: bool,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
@@ -200,6 +206,7 @@ impl Config {
             pack_bytes: memory::pack_bytes(self.lane_bytes()),
             ..ArchiveTuning::default()
         });
+        tuning.topics.indexes_new_topics = self.kafka;
         tuning.topics.unacked_entries_max = self.unacked_entries_max;
         tuning.topics.ack_delay_millis = self.ack_delay_millis;
         tuning.topics.assured_memory_seconds = self.deduplication_seconds;

@@ -162,6 +162,8 @@ impl DoorLoop {
         let (mut greeting, mut mail) = (None, None);
         self.network.read(id, |network, bytes| {
             match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {
+                // Such a connection does not say which lane it wants, so the door only tells it of the lanes.
+                _ if kafka::is_request(bytes) => mail = Some(bytes.to_vec()),
                 Ok(None) => return 0,
                 Ok(Some((frame, length))) => greeting = Some((frame.command, bytes[length..].to_vec())),
                 Err(_) if crate::neighbours::is_neighbour(network, id, bytes) => mail = Some(bytes.to_vec()),

@@ -49,6 +49,8 @@ pub struct SocketStats {
     pub output_bytes: usize,
     pub limits_hit: budget::LimitCounts,
     pub malformed_frames: u64,
+    /// The messages of Kafka's producers that are not idempotent.
+    pub unprotected_messages: u64,
     pub overrun_links: u64,
     pub turns: u64,
     /// The time spent in them, and in all.

@@ -44,6 +44,7 @@ const COUNTERS: &[Row<u64>] = &[
     ("cross_rack_written_bytes", "Payload sent to storage nodes in other racks", |r| r.lane.crossings.written_bytes),
     ("cross_rack_read_bytes", "Payload read from them",                    |r| r.lane.crossings.read_bytes),
     ("malformed_frames",      "Frames that closed their connection",       |r| r.sockets.malformed_frames),
+    ("kafka_unprotected_messages", "Messages of Kafka's producers without idempotence", |r| r.sockets.unprotected_messages),
     ("overrun_links",         "Storage links closed for not keeping up",   |r| r.sockets.overrun_links),
     ("turns",                 "Turns of the lanes' loops",                 |r| r.sockets.turns),
     ("lane_microseconds",     "Time that the lanes have run",              |r| r.sockets.age.as_micros() as u64),

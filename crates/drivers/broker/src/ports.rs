@@ -312,6 +312,46 @@ impl mqtt::Devices for Ports<'_> {
     }
 }
 
+impl kafka::Sockets for Ports<'_> {
+    fn offer(&mut self, client: ClientId, bytes: &[u8]) -> bool {
+        let has_room = mqtt::Devices::has_room(self, client, bytes.len());
+        if has_room {
+            mqtt::Devices::send_packet(self, client, bytes);
+        }
+        has_room
+    }
+
+    fn shut(&mut self, client: ClientId) {
+        self.close(client);
+    }
+
+    fn administer(
+        &mut self,
+        asker: (ClientId, u64),
+        address: &str,
+        token: Option<&str>,
+        request: kafka::AdminRequest,
+    ) {
+        self.wiring.metadata.relays.administer(asker, address, token, request, self.wiring.lane.clone());
+    }
+
+    fn count_login(&mut self, client: ClientId, subject: &str) -> Result<(), String> {
+        self.count_against(client, subject)
+    }
+
+    fn log_bad_token(&mut self, client: ClientId, subject: Option<&str>, error: security::TokenError) {
+        self.note_bad_token(client, subject, error);
+    }
+
+    fn log_forbidden(&mut self, client: ClientId, subject: &str, reason: &str) {
+        self.note_forbidden(client, Some(subject), reason);
+    }
+
+    fn count_unprotected(&mut self, messages: u64) {
+        self.wiring.stats.unprotected_messages += messages;
+    }
+}
+
 impl Peers for Ports<'_> {
     fn connect(&mut self, link: LinkId, address: &str) {
         self.wiring.links.insert(link, self.network.connect(address, Peer::Storage(link)));

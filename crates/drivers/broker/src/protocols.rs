@@ -1,5 +1,6 @@
-//! The protocols that a broker speaks. Every lane has both, since any may own a topic that devices use.
+//! The protocols that a broker speaks. Every lane has all three, since any may own a topic that their clients use.
 
+use kafka::Kafka;
 use lane::LaneConfig;
 use ledger::Now;
 use mqtt::Mqtt;
@@ -7,7 +8,7 @@ use pulsar::{KeySource, Pulsar};
 use topics::admin::Outcome;
 
 /// A lane with its protocols.
-pub type Server = lane::Server<Pulsar, Mqtt>;
+pub type Server = lane::Server<Pulsar, Mqtt, Kafka>;
 
 /// What reaches one.
 pub type Input = pulsar::Input;
@@ -18,7 +19,8 @@ pub const FRAME_BYTES_MAX: usize = pulsar_wire::DEFAULT_MAX_FRAME;
 pub fn server(config: LaneConfig, now: Now) -> Server {
     let token_keys = transport::credentials::installed().map(|credentials| move || credentials.token_keys());
     let mqtt = Mqtt::new(&config, token_keys.map(|keys| Box::new(keys) as mqtt::KeySource));
-    Pulsar::alone(config, token_keys.map(|keys| Box::new(keys) as KeySource), now).and(mqtt)
+    let kafka = Kafka::new(&config, token_keys.map(|keys| Box::new(keys) as kafka::KeySource));
+    Pulsar::alone(config, token_keys.map(|keys| Box::new(keys) as KeySource), now).and(mqtt).and_also(kafka)
 }
 
 /// A lane's answer as the admin API gives it, which is with a URL for an address.

@@ -83,7 +83,8 @@ impl Broker {
             let now = self.clock.read(env.now());
             let wiring = Wiring::new((address, lanes), process.clone(), scenario, now.time);
             let mqtt = mqtt::Mqtt::new(&config, None);
-            let mut thread = Thread::new(Pulsar::alone(config, None, now).and(mqtt), wiring);
+            let kafka = kafka::Kafka::new(&config, None);
+            let mut thread = Thread::new(Pulsar::alone(config, None, now).and(mqtt).and_also(kafka), wiring);
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
         }

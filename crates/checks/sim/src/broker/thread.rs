@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use budget::Budget;
+use kafka::Kafka;
 use lane::traffic::Pause;
 use lane::turn::Step;
 use lane::{Decoded, Server};
@@ -17,13 +18,14 @@ use crate::agenda::Alarm;
 use crate::devices::FIRST_DEVICE;
 use crate::env::Env;
 use crate::host::Host;
+use crate::kafka::FIRST_KAFKA;
 use crate::metadata;
 use crate::network::{Packet, Socket};
 
 const CONNECTIONS_MAX: usize = 1000;
 
 pub struct Thread {
-    pub server: Server<Pulsar, Mqtt>,
+    pub server: Server<Pulsar, Mqtt, Kafka>,
     pub wiring: Wiring,
     pub alarm: Alarm,
     pub watch: Option<Socket>,
@@ -35,7 +37,7 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn new(server: Server<Pulsar, Mqtt>, wiring: Wiring) -> Self {
+    pub fn new(server: Server<Pulsar, Mqtt, Kafka>, wiring: Wiring) -> Self {
         Self {
             server,
             wiring,
@@ -95,6 +97,7 @@ impl Thread {
             let work = env.network.peek_due(env.now(), socket).and_then(|packet| match packet {
                 Packet::Frame(frame) => Some(pulsar::work_of(frame)),
                 Packet::Mqtt(bytes) => Some(mqtt::Frame::Whole(bytes.clone()).work()),
+                Packet::Kafka(_) => Some(lane::traffic::Work::Other),
                 _ => None,
             });
             let Some(work) = work.filter(|_| self.wiring.clients.contains_key(&socket)) else {
@@ -116,14 +119,16 @@ impl Thread {
             };
             let port = &mut Port { wiring: &mut self.wiring, env, now: now.time };
             let step = match port.env.network.peek(socket) {
-                Some(Packet::Mqtt(bytes)) => match self.server.read(now, slice, &bytes.clone(), port) {
-                    Decoded::Frame(Step::Throttled, _) => Step::Throttled,
-                    Decoded::Frame(step, _) => {
-                        port.env.receive(socket);
-                        step
+                Some(Packet::Mqtt(bytes) | Packet::Kafka(bytes)) => {
+                    match self.server.read(now, slice, &bytes.clone(), port) {
+                        Decoded::Frame(Step::Throttled, _) => Step::Throttled,
+                        Decoded::Frame(step, _) => {
+                            port.env.receive(socket);
+                            step
+                        }
+                        other => unreachable!("a client's packet is {other:?}"),
                     }
-                    other => unreachable!("a device's packet is {other:?}"),
-                },
+                }
                 _ => self.server.take(now, slice, work, receive, port),
             };
             self.server.lane.check_invariants();
@@ -178,7 +183,7 @@ impl Thread {
         let account = Budget::<String>::new(CONNECTIONS_MAX).account(caller.name().as_str());
         self.wiring.traffic.open(client, &caller.name(), &account).expect("each has a budget of its own");
         self.handle(env, now, Input::ClientOpened(client));
-        if let Host::Client(FIRST_DEVICE..) = caller {
+        if let Host::Client(FIRST_DEVICE..FIRST_KAFKA) = caller {
             self.server.pass_to_second(client, now);
             self.server.second.note_age(client, env.now() - env.network.opened_at(socket), now.time);
         }

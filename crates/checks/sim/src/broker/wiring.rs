@@ -254,6 +254,26 @@ impl Clients for Port<'_> {
     }
 }
 
+impl kafka::Sockets for Port<'_> {
+    fn offer(&mut self, client: ClientId, bytes: &[u8]) -> bool {
+        let has_room = !self.is_congested(client);
+        if has_room && self.wiring.clients.contains_key(&socket_of(client)) {
+            self.env.send(socket_of(client), Packet::Kafka(bytes.to_vec().into()));
+            // It may as well be the answer to a fetch or a commit. A broker that dies right after any is worth a look.
+            self.env.pass(Moment::PublishAcknowledged, self.wiring.address.host);
+        }
+        has_room
+    }
+
+    fn shut(&mut self, client: ClientId) {
+        mqtt::Devices::hang_up(self, client);
+    }
+
+    fn administer(&mut self, _: (ClientId, u64), _: &str, _: Option<&str>, _: kafka::AdminRequest) {
+        unreachable!("no simulated client of Kafka's is an admin")
+    }
+}
+
 impl mqtt::Devices for Port<'_> {
     fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
         if !self.wiring.clients.contains_key(&socket_of(client)) {

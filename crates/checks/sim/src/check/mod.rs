@@ -274,6 +274,7 @@ impl Checker {
         for entry in of_topics {
             if crate::billing::is_billing(&entry.payload.bytes)
                 || crate::devices::is_from_device(&entry.payload.bytes)
+                || crate::kafka::is_from_kafka(&entry.payload.bytes)
                 || compacted::is_block(&entry.payload.bytes)
             {
                 continue;

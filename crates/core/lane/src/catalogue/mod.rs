@@ -114,6 +114,17 @@ impl Catalogue {
         };
     }
 
+    pub fn partitions_seen(&self, topic: &str) -> Option<u32> {
+        self.partitions.get(topic).copied()
+    }
+
+    /// Zero stands for a topic that is plain, or does not exist.
+    pub fn partitions_for_sure(&self, topic: &str) -> Option<u32> {
+        let count = self.partitions_seen(topic).unwrap_or(0);
+        let may_exceed = count > 0 && (!self.is_current || self.growing.get(topic) > Some(&count));
+        (self.has_followed && !may_exceed).then_some(count)
+    }
+
     pub fn set_growing(&mut self, topic: TopicPath, partitions: Option<u32>) {
         match partitions {
             Some(partitions) => self.growing.insert(topic, partitions),

@@ -55,10 +55,14 @@ impl Lane {
 
     fn addressee(&self, letter: &Letter) -> Option<LaneId> {
         let shard = match *letter {
-            Letter::ToCaller(Caller(lane, _), _) | Letter::Device(Addressee::Lane(lane), _) => {
+            Letter::ToCaller(Caller(lane, _), _)
+            | Letter::Device(Addressee::Lane(lane), _)
+            | Letter::Followed(lane, ..) => {
                 return Some(lane);
             }
-            Letter::ToShard(shard, _) | Letter::Device(Addressee::Shard(shard), _) => shard,
+            Letter::ToShard(shard, _)
+            | Letter::Device(Addressee::Shard(shard), _)
+            | Letter::Follow(shard, _) => shard,
         };
         if self.shards.table.is_ready(shard) {
             return Some(self.neighbours.me);
@@ -82,7 +86,17 @@ impl Lane {
                 self.shards
                     .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.on_note(note, cx))
             }
-            Letter::ToShard(shard, _) => self.shards.claim_if_unused(shard, &mut self.cluster),
+            Letter::Follow(shard, follow) if self.shards.table.is_ready(shard) => {
+                self.shards
+                    .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.on_follow(follow, cx))
+            }
+            Letter::Followed(lane, number, answer) if lane == self.neighbours.me => {
+                self.followed.push((number, answer))
+            }
+            Letter::Followed(..) => {}
+            Letter::ToShard(shard, _) | Letter::Follow(shard, _) => {
+                self.shards.claim_if_unused(shard, &mut self.cluster)
+            }
             Letter::Device(Addressee::Shard(shard), _) if !self.shards.table.is_ready(shard) => {
                 self.shards.claim_if_unused(shard, &mut self.cluster)
             }

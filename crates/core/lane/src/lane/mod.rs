@@ -8,6 +8,7 @@ mod admin;
 mod beats;
 mod clients;
 mod devices;
+mod indexed;
 mod letters;
 mod moves;
 mod stats;
@@ -27,6 +28,7 @@ use topics::transactions::LaneId;
 use topics::{ClientId, Errand, RelayedRequests};
 
 pub use self::devices::NoStore;
+pub use self::indexed::LaneAddress;
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
 use crate::balancer::Balancer;
@@ -86,6 +88,10 @@ pub struct Lane {
     /// What the protocol for devices has yet to take.
     #[allow(clippy::vec_box, reason = "they come boxed, and are large")]
     device_notes: Vec<Box<DeviceNote>>,
+    /// What owners have answered to the homes of consumer groups.
+    followed: Vec<(u64, topics::groups::Followed)>,
+    /// When a protocol's next timer is due.
+    wanted_at: Time,
     /// Whether a protocol has left work for the next turn, which is then due at once.
     pub(crate) is_wanted_again: bool,
 }
@@ -125,6 +131,8 @@ impl Lane {
             closed: Vec::new(),
             relays: Vec::new(),
             device_notes: Vec::new(),
+            followed: Vec::new(),
+            wanted_at: Time::NEVER,
             is_wanted_again: false,
             tuning: config.tuning,
         }
@@ -196,6 +204,9 @@ impl Lane {
             Input::DoorLost(door) => self.hang_up_on(Passage::Door(door)),
             Input::GatewayLost(gateway) => self.hang_up_on(Passage::Gateway(gateway)),
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
+            Input::Administered(client, id, status, body) => {
+                out.respond(client, crate::Response::Administered(id, status, body))
+            }
             Input::Doubted => {
                 self.shards.routes.attached_clients().into_iter().for_each(|client| self.ping(client, out))
             }
@@ -321,7 +332,7 @@ impl Lane {
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
         let timers = timers.min(self.shards.shared.readers_deadline()).min(self.lookups.deadline());
-        let timers = timers.min(self.catalogue.recognitions.deadline());
+        let timers = timers.min(self.catalogue.recognitions.deadline()).min(self.wanted_at);
         let timers = timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch);
         self.clock.to_driver(timers).min(self.pulse.due)
     }

@@ -1,7 +1,7 @@
 //! A lane and the protocols that its clients speak. Each input goes to the one of them that it concerns.
 //!
-//! Every connection begins with the first protocol, which also closes those that say nothing. It passes to the second
-//! if that one recognises its first bytes, so one port serves both.
+//! Every connection begins with the first protocol, which also closes those that say nothing. It passes to another
+//! if that one recognises its first bytes, so one port serves all.
 
 #[cfg(test)]
 mod tests;
@@ -13,8 +13,11 @@ use crate::lane::Lane;
 use crate::port::{Input, Peers};
 use crate::sessions::{Absent, Dismissal, Lent, Sessions, Speaks, Wires};
 
-/// A flush of the lane may give the second protocol more to do. What is left after so many waits for the next turn.
+/// A flush of the lane may give the other protocols more to do. What is left after so many waits for the next turn.
 const FLUSHES_MAX: usize = 2;
+
+/// The protocol `S`, with what it is lent.
+type Lending<'a, S, X, Y, D> = (&'a mut S, Lent<'a, (&'a mut X, &'a mut Y), D>);
 
 /// What reaches a [`Server`] whose first protocol has the frames `F`.
 #[derive(Debug)]
@@ -35,33 +38,43 @@ pub enum ServerInput<F> {
 }
 
 /// All that one thread of a broker decides. [`turn`](crate::turn) says in which order a driver calls it.
-pub struct Server<A, B = Absent> {
+pub struct Server<A, B = Absent, C = Absent> {
     /// The driver asks it directly about whatever does not involve clients.
     pub lane: Lane,
     /// The connections of its first protocol.
     pub first: A,
     /// Those of its second.
     pub second: B,
+    /// Those of its third.
+    pub third: C,
 }
 
 impl<A> Server<A> {
     /// A server without clients, which speaks one protocol.
     pub fn new(lane: Lane, first: A) -> Self {
-        Self { lane, first, second: Absent }
+        Self { lane, first, second: Absent, third: Absent }
     }
 
     /// The same server, with a second protocol.
     pub fn and<B>(self, second: B) -> Server<A, B> {
-        Server { lane: self.lane, first: self.first, second }
+        Server { lane: self.lane, first: self.first, second, third: Absent }
     }
 }
 
-impl<A: Sessions, B: Sessions> Server<A, B> {
+impl<A, B> Server<A, B> {
+    /// The same server, with a third protocol.
+    pub fn and_also<C>(self, third: C) -> Server<A, B, C> {
+        Server { lane: self.lane, first: self.first, second: self.second, third }
+    }
+}
+
+impl<A: Sessions, B: Sessions, C: Sessions> Server<A, B, C> {
     /// Takes one input. Call [`Server::flush`] after any number of them.
     pub fn handle<D: Peers>(&mut self, now: Now, input: ServerInput<A::Frame>, driver: &mut D)
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         self.run_gathered(driver);
         let now = Now { time: self.lane.set_time(now), ..now };
@@ -76,7 +89,8 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
                 lane.handle(input, wires)
             }
             ServerInput::ClientOpened(client) => {
-                if let Some(closed) = self.first.predecessor(client).or(self.second.predecessor(client)) {
+                let closed = self.first.predecessor(client).or(self.second.predecessor(client));
+                if let Some(closed) = closed.or(self.third.predecessor(client)) {
                     self.forget(closed, driver);
                 }
                 self.first.open(client, now.time);
@@ -84,12 +98,14 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
             }
             ServerInput::ClientDrained(client) => {
                 self.second.on_drained(client);
+                self.third.on_drained(client);
                 let (lane, wires) = &mut self.wired(driver);
                 lane.client_drained(client, wires)
             }
             ServerInput::ClientThrottled(client) => {
                 if self.first.keep_alive(client, now.time, driver)
                     || self.second.keep_alive(client, now.time, driver)
+                    || self.third.keep_alive(client, now.time, driver)
                 {
                     self.lane.client_throttled(client);
                 }
@@ -103,6 +119,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         self.run_gathered(driver);
         let lane_time = self.lane.set_time(now);
@@ -111,11 +128,13 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         for _ in 0..FLUSHES_MAX {
             let (second, lent) = &mut self.lend_to_second(driver);
             second.flush(now, lane_time, lent);
+            let (third, lent) = &mut self.lend_to_third(driver);
+            third.flush(now, lane_time, lent);
             let (lane, wires) = &mut self.wired(driver);
             for closed in lane.flush(wires) {
                 self.remove(closed);
             }
-            self.lane.is_wanted_again = self.second.has_news(&self.lane);
+            self.lane.is_wanted_again = self.second.has_news(&self.lane) || self.third.has_news(&self.lane);
             if !self.lane.is_wanted_again {
                 break;
             }
@@ -133,6 +152,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         let (lane, wires) = &mut self.wired(driver);
         lane.run_gathered(wires);
@@ -144,11 +164,15 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         self.run_gathered(driver);
         if self.second.has(client) {
             let (second, lent) = &mut self.lend_to_second(driver);
             second.dismiss(client, why, reason, lent)
+        } else if self.third.has(client) {
+            let (third, lent) = &mut self.lend_to_third(driver);
+            third.dismiss(client, why, reason, lent)
         } else {
             let (first, lent) = &mut self.lend_to_first(driver);
             first.dismiss(client, why, reason, lent)
@@ -164,38 +188,56 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         self.second.has(client)
     }
 
+    /// The same for the third.
     #[inline(always)]
-    pub(crate) fn lend_to_first<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut A, Lent<'a, B, D>) {
-        (&mut self.first, Lent { lane: &mut self.lane, driver, other: &mut self.second })
+    pub(crate) fn chooses_third(&mut self, client: ClientId, bytes: &[u8], now: Now) -> bool {
+        if C::recognises(bytes) && self.first.is_new(client) {
+            self.first.remove(client);
+            self.third.open(client, self.lane.set_time(now));
+        }
+        self.third.has(client)
     }
 
     #[inline(always)]
-    pub(crate) fn lend_to_second<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut B, Lent<'a, A, D>) {
-        (&mut self.second, Lent { lane: &mut self.lane, driver, other: &mut self.first })
+    pub(crate) fn lend_to_first<'a, D>(&'a mut self, driver: &'a mut D) -> Lending<'a, A, B, C, D> {
+        (&mut self.first, Lent { lane: &mut self.lane, driver, others: (&mut self.second, &mut self.third) })
     }
 
     #[inline(always)]
-    fn wired<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut Lane, Wires<'a, A, B, D>) {
-        (&mut self.lane, Wires { own: &mut self.first, other: &mut self.second, driver })
+    pub(crate) fn lend_to_second<'a, D>(&'a mut self, driver: &'a mut D) -> Lending<'a, B, A, C, D> {
+        (&mut self.second, Lent { lane: &mut self.lane, driver, others: (&mut self.first, &mut self.third) })
+    }
+
+    #[inline(always)]
+    pub(crate) fn lend_to_third<'a, D>(&'a mut self, driver: &'a mut D) -> Lending<'a, C, A, B, D> {
+        (&mut self.third, Lent { lane: &mut self.lane, driver, others: (&mut self.first, &mut self.second) })
+    }
+
+    #[inline(always)]
+    fn wired<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut Lane, Wires<'a, A, B, C, D>) {
+        let Self { lane, first, second, third } = self;
+        (lane, Wires { own: first, second, third, driver })
     }
 
     fn run_gathered<D>(&mut self, driver: &mut D)
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         let (lane, wires) = &mut self.wired(driver);
         lane.run_gathered(wires);
     }
 
     fn remove(&mut self, client: ClientId) -> bool {
-        self.first.remove(client) || self.second.remove(client)
+        self.first.remove(client) || self.second.remove(client) || self.third.remove(client)
     }
 
     fn forget<D: Peers>(&mut self, client: ClientId, driver: &mut D)
     where
         A: Speaks<D>,
         B: Speaks<D>,
+        C: Speaks<D>,
     {
         if self.remove(client) {
             let (lane, wires) = &mut self.wired(driver);

@@ -72,7 +72,7 @@ impl<const LETTER: u8> Speaks<Sockets> for Letter<LETTER> {
         client: ClientId,
         to: ClientId,
         _: Now,
-        lent: &mut Lent<impl Speaks<Sockets>, Sockets>,
+        lent: &mut Lent<impl crate::Others<Sockets>, Sockets>,
     ) {
         if !std::mem::replace(self.0.get_mut(client).unwrap(), true) {
             lent.lane.client_identified(client, "", Habits::default(), None);
@@ -85,9 +85,16 @@ impl<const LETTER: u8> Speaks<Sockets> for Letter<LETTER> {
         self.has(client)
     }
 
-    fn dismiss(&mut self, _: ClientId, _: Dismissal, _: &str, _: &mut Lent<impl Speaks<Sockets>, Sockets>) {}
+    fn dismiss(
+        &mut self,
+        _: ClientId,
+        _: Dismissal,
+        _: &str,
+        _: &mut Lent<impl crate::Others<Sockets>, Sockets>,
+    ) {
+    }
 
-    fn flush(&mut self, _: Now, _: Time, _: &mut Lent<impl Speaks<Sockets>, Sockets>) {}
+    fn flush(&mut self, _: Now, _: Time, _: &mut Lent<impl crate::Others<Sockets>, Sockets>) {}
 }
 
 impl Events for Wire<'_> {

@@ -18,7 +18,9 @@ impl Rig {
         let mut answers = Vec::new();
         while !self.shared.letters.is_empty() {
             match self.shared.letters.remove(0) {
-                Letter::Device(..) => unreachable!("there are no devices"),
+                Letter::Device(..) | Letter::Follow(..) | Letter::Followed(..) => {
+                    unreachable!("there are no devices and no groups")
+                }
                 Letter::ToShard(_, note) => self.with(|topics, cx| topics.on_note(note, cx)),
                 Letter::ToCaller(_, answer) => answers.push(answer),
             }

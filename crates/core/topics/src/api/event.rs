@@ -5,7 +5,7 @@ use records::SchemaVersion;
 use serde::{Deserialize, Serialize};
 
 use super::address::{Address, ClientId};
-use super::indices::Located;
+use super::indices::{Located, Unplaced};
 use super::message_id::MessageId;
 use super::options::{Mark, SubscriptionKind};
 use super::refusal::Refusal;
@@ -40,6 +40,8 @@ pub enum Event<'a> {
     Stored(SendId, Option<MessageId>),
     /// A send was not stored, and neither will a later one be until the producer has attached again.
     SendRefused(SendId, Refusal),
+    /// The index of a send that has a [series](message::Series), ahead of its receipt. Otherwise, why it gets none.
+    Placed(SendId, Result<u64, Unplaced>),
     /// An entry for a consumer.
     Delivery(Delivery<'a>),
     /// The message with this id waits for memory on its way to a device, which may not want it. The entry is its first.

@@ -38,6 +38,8 @@ pub struct Progress {
     pub end: u64,
     /// Whether it has been sent all before that which it will ever be sent.
     pub has_all: bool,
+    /// The same, leaving out what lies behind an open transaction.
+    pub has_all_readable: bool,
 }
 
 /// How the entries of a topic are indexed. That never changes, unless a loss is accepted.
@@ -66,4 +68,17 @@ impl Scale {
         debug_assert!((self.first..=self.written_from).contains(&offset));
         self.origin + ((offset - self.first) << BATCH_BITS)
     }
+}
+
+/// Why a batch of an idempotent producer is not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unplaced {
+    /// The topic does not know what the producer has sent before it.
+    UnknownProducer,
+    /// It does not follow the producer's last batch.
+    OutOfOrder,
+    /// The producer has gone on to a later epoch.
+    OldEpoch,
+    /// The namespace has no memory for another producer.
+    NoRoom,
 }

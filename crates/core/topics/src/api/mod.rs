@@ -8,6 +8,7 @@ pub mod devices;
 mod event;
 mod flow;
 mod former_names;
+pub mod groups;
 mod habits;
 mod indices;
 mod labels;
@@ -26,7 +27,7 @@ pub use self::flow::{Flow, Rate, per_second};
 pub use self::former_names::FormerNames;
 pub use self::habits::{Counting, Habits, Host};
 pub(crate) use self::indices::BATCH_BITS;
-pub use self::indices::{Located, Progress, Scale, Target};
+pub use self::indices::{Located, Progress, Scale, Target, Unplaced};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::devices::{Addressee, DeviceNote};
+use super::groups::{Follow, Followed};
 pub use super::lane_id::LaneId;
 use super::message_id::MessageId;
 
@@ -112,6 +113,10 @@ pub enum Letter {
     ToCaller(Caller, Answer),
     /// About a device, and not a transaction.
     Device(Addressee, Box<DeviceNote>),
+    /// From the home of a consumer group, for the owner of one of its topics.
+    Follow(ShardId, Box<Follow>),
+    /// The answer, with the number of its question.
+    Followed(LaneId, u64, Followed),
 }
 
 /// What a shard can be told.

@@ -4,13 +4,17 @@
 //! So each entry carries its index, and every owner reads the same. Where messages may have been lost with their indices,
 //! the count leaps to a new *era*, just as message IDs do. See `journal/kafka-offsets.md`.
 
+use std::time::Duration;
+
+use budget::Charge;
 use ledger::GenerationId;
-use message::Metadata;
+use message::{Metadata, Series};
 use probe::Bug;
 
 use super::offset::Offset;
+use super::sequences::{Judgement, Sequences};
 use crate::api::{BATCH_BITS, Scale};
-use crate::stored::{EntriesRecord, Record};
+use crate::stored::{EntriesRecord, Record, SavedBatch};
 
 /// An era has this many bits of indices. There are 1,025 at most, so an index fits a signed number.
 const ERA_BITS: u32 = 52;
@@ -29,6 +33,7 @@ pub struct Indices {
     floor: u64,
     /// What the state ledger has for `confirmed`, once it has the scale.
     saved: Option<u64>,
+    sequences: Sequences,
 }
 
 impl Indices {
@@ -42,7 +47,14 @@ impl Indices {
     /// It must then be [taken over](Self::take_over).
     pub fn load(scale: Scale) -> Box<Self> {
         let next = scale.spaced_index(scale.written_from);
-        Box::new(Self { scale, confirmed: next, appended: next, floor: 0, saved: Some(next) })
+        Box::new(Self {
+            scale,
+            confirmed: next,
+            appended: next,
+            floor: 0,
+            saved: Some(next),
+            sequences: Sequences::default(),
+        })
     }
 
     /// Whether a scale that has been read can be one that [`Self::begin`] has made.
@@ -63,6 +75,11 @@ impl Indices {
         }
     }
 
+    /// Whether an index was given out since the last loss before the `open` generation.
+    pub fn is_of_era(index: u64, open: GenerationId) -> bool {
+        index >= era_of(open)
+    }
+
     /// Counts an entry that a takeover has found beyond the checkpoint.
     pub fn replay(&mut self, metadata: &Metadata) {
         if probe::planted(Bug::ReplayForgetsIndex) {
@@ -73,6 +90,9 @@ impl Indices {
             // It is lost, and may have been the largest batch.
             None => self.end() + (1 << BATCH_BITS),
         };
+        if let Some(index) = metadata.index().filter(|_| !probe::planted(Bug::ReplayForgetsSeries)) {
+            self.note_series(index, metadata);
+        }
     }
 
     /// The index of the entry that is about to be appended.
@@ -105,24 +125,60 @@ impl Indices {
     }
 
     /// The records that must go with a checkpoint. The scale waits until all the entries that it names are confirmed.
-    pub fn take_changes(&mut self, checkpoint: Offset) -> impl Iterator<Item = Record> + use<> {
+    pub fn take_changes(&mut self, checkpoint: Offset) -> impl Iterator<Item = Record> {
         let is_due = checkpoint >= self.scale.written_from && self.saved != Some(self.confirmed);
         let [scale, next] = self.records();
         let scale = (is_due && self.saved.is_none()).then_some(scale);
         if is_due {
             self.saved = Some(self.confirmed);
         }
-        scale.into_iter().chain(is_due.then_some(next))
+        let batches = std::iter::from_fn(|| self.sequences.take_change(self.saved?));
+        scale.into_iter().chain(is_due.then_some(next)).chain(batches.map(record_of))
     }
 
     /// The records for a snapshot. Its changes must have just been taken.
-    pub fn save(&self) -> impl Iterator<Item = Record> + use<> {
-        self.is_saved().then(|| self.records()).into_iter().flatten()
+    pub fn save(&self) -> impl Iterator<Item = Record> {
+        let all = |next| self.records().into_iter().chain(self.sequences.save(next).map(record_of));
+        self.saved.into_iter().flat_map(all)
     }
 
     fn records(&self) -> [Record; 2] {
         [EntriesRecord::Indexed(self.scale), EntriesRecord::NextIndex(self.confirmed)].map(Record::Entries)
     }
+}
+
+/// The batches of idempotent producers.
+impl Indices {
+    /// What is to become of a batch of so many messages.
+    pub fn judge(&self, series: Series, count: u32) -> Judgement {
+        self.sequences.judge(series, count, self.floor)
+    }
+
+    /// Notes the entry at `index`, if it is such a batch.
+    pub fn note_series(&mut self, index: u64, metadata: &Metadata) {
+        if let Some(Series { producer: producer @ 1.., epoch, first }) = metadata.series() {
+            let batch = SavedBatch { producer, epoch, first, count: metadata.message_count(), index };
+            self.sequences.note(batch, self.confirmed);
+        }
+    }
+
+    pub fn load_batch(&mut self, batch: SavedBatch) {
+        self.sequences.load(batch, self.confirmed);
+    }
+
+    /// Forgets the producers that have sent nothing for at least `memory`, of which some more has `passed`.
+    pub fn age(&mut self, passed: Duration, memory: Duration) {
+        self.sequences.age(passed, memory, self.confirmed);
+    }
+
+    /// Has the topic's namespace pay for those that it knows now.
+    pub fn settle(&mut self, new_charge: impl FnOnce() -> Charge) {
+        self.sequences.settle(new_charge);
+    }
+}
+
+fn record_of(batch: SavedBatch) -> Record {
+    Record::Entries(EntriesRecord::Batch(batch))
 }
 
 /// The first index of the era in which a generation lies.

@@ -11,6 +11,7 @@ mod numbering;
 mod offset;
 mod packed_spans;
 mod page;
+mod sequences;
 mod spacing;
 mod tabled;
 mod timeline;
@@ -28,6 +29,7 @@ pub use self::indices::Indices;
 pub use self::late::Late;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
+pub use self::sequences::{Judgement, PRODUCER_BYTES};
 pub use self::timeline::{Candidates, Timeline};
 pub use self::window::{CachedEntry, Summary, Window, body_of, is_vacancy, metadata_of, vacancy};
 

@@ -359,6 +359,11 @@ fn admit(
 ) -> Result<(), Obstacle> {
     let Subscription { name, consumers, .. } = subscription;
     let kind = consumers.kind();
+    if super::groups::is_follower(subscription) {
+        let message =
+            format!("{name} follows a group of Kafka's consumers, and delivers nothing; choose another name");
+        return Err(RefusalKind::NotAllowed.because(message).into());
+    }
     if subscription.durable != durable {
         let message =
             format!("{name} cannot be both a durable subscription and a reader; choose another name");

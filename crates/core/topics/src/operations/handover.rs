@@ -147,7 +147,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::AnnounceEviction(address) => shared.announce_eviction(address, next_address, events),
         Action::Postponed(_) => unreachable!("what was postponed is given up in its place"),
         // A producer resends what it has no answer to.
-        Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
+        Action::Emit(_, Event::Stored(..) | Event::Placed(..) | Event::SendRefused(..))
         | Action::Refuse(..)
         | Action::Publish(_)
         | Action::Index(_)

@@ -187,6 +187,10 @@ impl Housekeeper {
         let topic = &mut shard.table[ledger];
         topic.entries.shrink(cx.now.wall);
         topic.tidy_withheld();
+        if let Some(indices) = &mut topic.entries.indices {
+            indices.age(look.between.since_start, cx.shared.tuning.assured_memory());
+            indices.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()).charge(0));
+        }
         look.paged.extend(topic.entries.chain.has_spare_pages().then_some(ledger));
         topic.subscriptions.shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
         let policy = cx.shared.policies.retention_of(&topic.name);

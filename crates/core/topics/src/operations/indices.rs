@@ -9,7 +9,7 @@ use crate::entries::{Indices, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, Party, Shared, SubscriptionKey};
-use crate::subscription::{Locator, Search};
+use crate::subscription::{Locator, Search, Seeker};
 
 /// Has a topic count its messages from now on, unless it does already.
 pub fn begin(
@@ -90,7 +90,12 @@ pub fn locate(
         let refusal = RefusalKind::TryAgain.because("an operator is moving this reader");
         return cx.events.emit(address, Event::Refused(request_id, refusal));
     }
-    subscription.seek.begin(Search::for_index(locator, time, &topic.entries, (address, request_id)));
+    subscription.seek.begin(Search::for_index(
+        locator,
+        time,
+        &topic.entries,
+        Seeker::Reader(address, request_id),
+    ));
     shard.agenda.wake(ledger);
 }
 
@@ -100,5 +105,6 @@ pub fn progress(shard: &Shard, handle: Handle, shared: &Shared) -> Option<Progre
     let topic = &shard.table[ledger];
     let subscription = topic.subscriptions.iter().find(|each| each.id == id)?;
     let has_all = subscription.has_sent_all_before(topic.entries.chain.stored_end());
-    Some(Progress { end: topic.entries.indices.as_ref()?.end(), has_all })
+    let has_all_readable = subscription.has_sent_all_before(topic.entries.chain.readable_end());
+    Some(Progress { end: topic.entries.indices.as_ref()?.end(), has_all, has_all_readable })
 }

@@ -19,6 +19,7 @@ pub mod earlier_tables;
 pub mod feed;
 pub mod feed_life;
 mod former_uses;
+pub mod groups;
 pub mod handover;
 pub mod heirs;
 mod held_digests;

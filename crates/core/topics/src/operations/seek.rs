@@ -23,7 +23,7 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, ViewStart};
 
-use crate::subscription::{Asker, Cause, Search, Span};
+use crate::subscription::{Asker, Cause, Search, Seeker, Span};
 
 /// Where a cursor is to go.
 #[derive(Default)]
@@ -146,8 +146,14 @@ pub fn finish_search(
     if let Some((rows, asker)) = search.as_ref().and_then(|search| search.rows.zip(search.asker)) {
         return super::skip::on_counted(shard, key, rows, asker, cx);
     }
-    if let Some((address, located)) = search.as_ref().and_then(|search| search.located()) {
-        cx.events.emit(address, located);
+    match search.as_ref().and_then(|search| search.located()) {
+        Some((Seeker::Reader(address, request_id), located)) => {
+            cx.events.emit(address, Event::Located(request_id, located))
+        }
+        Some((Seeker::Group(follow, index), _)) => {
+            return super::groups::on_found(shard, key, (&follow, index), offset, cx);
+        }
+        None => {}
     }
     let step = search.as_ref().map_or(ResetStep::Both, |search| search.step);
     match search.and_then(|search| search.into_request()) {

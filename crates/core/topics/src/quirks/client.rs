@@ -21,6 +21,11 @@ impl Client {
         self.habits = habits;
     }
 
+    /// Whether it speaks Kafka's protocol, so that its sends may say their [series](message::Series).
+    pub fn goes_by_index(&self) -> bool {
+        self.habits.goes_by_index
+    }
+
     /// For the workarounds of deduplication.
     pub fn habits(&self) -> Habits {
         self.habits

@@ -14,6 +14,7 @@ use super::format::StateError;
 use super::salvaged_transactions::SalvagedTransactions;
 use crate::entries::{Offset, Timeline};
 use crate::feed::{Source, Translation};
+use crate::homed_groups::Groups;
 use crate::stored::{FeedRecord, Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
@@ -30,6 +31,8 @@ struct Remains {
     translation: Vec<u32>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
     transactions: SalvagedTransactions,
+    /// An offset that is too old means redelivery. Without one, most consumers would skip to the end.
+    groups: Option<Box<Groups>>,
 }
 
 /// Names topics whose own names are lost.
@@ -216,7 +219,7 @@ impl Gathering {
         self.end_commit()?;
         self.forget_unproven(closed);
         let mut table = Table::default();
-        for (ledger, remains) in self.topics {
+        for (ledger, mut remains) in self.topics {
             if let Some(name) = remains.name.clone().filter(|name| table.find(name).is_none()) {
                 fill_up_to(&mut table, LedgerId(ledger.0.saturating_sub(1)), namer);
                 table.add(name);
@@ -243,6 +246,7 @@ impl Remains {
             Record::Trimmed(base) => self.transactions.base = Some(base),
             Record::Anchor(anchor) => self.transactions.anchor = Some(anchor),
             Record::Transaction(record) => self.transactions.note(record),
+            Record::Group(name, record) => self.groups.get_or_insert_default().apply(name, *record),
             Record::Checkpoint { .. }
             | Record::Aged(_)
             | Record::Bygone(_)
@@ -275,7 +279,8 @@ impl Remains {
         }
     }
 
-    fn restore(&self, topic: &mut Topic) {
+    fn restore(&mut self, topic: &mut Topic) {
+        topic.groups = self.groups.take();
         topic.ordinal = self.ordinal.unwrap_or(topic.ordinal);
         topic.producers.exclusive_epoch = self.exclusive_epoch;
         topic.translation = Translation::new(&self.translation);

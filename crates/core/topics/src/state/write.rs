@@ -117,5 +117,6 @@ fn write_tail(topic: &mut Topic, out: &mut Records) {
     let mut write = |record: Record| out.push(&record);
     topic.save_transactions().map(Record::Transaction).for_each(&mut write);
     topic.devices.iter().flat_map(|devices| devices.save()).map(Record::Devices).for_each(&mut write);
+    topic.groups.iter().flat_map(|groups| groups.save()).for_each(&mut write);
     topic.save_compaction().map(Record::Compaction).for_each(&mut write);
 }

@@ -44,6 +44,24 @@ pub enum EntriesRecord {
     Indexed(Scale),
     /// The index of the message at the checkpoint.
     NextIndex(u64),
+    /// A batch before the checkpoint, from an idempotent producer of Kafka's.
+    Batch(SavedBatch),
+}
+
+/// A batch, with its [series](message::Series).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedBatch {
+    /// Who has sent it.
+    #[serde(with = "postcard::fixint::le")]
+    pub producer: u64,
+    /// That producer's epoch.
+    pub epoch: u16,
+    /// Its number for the first message.
+    pub first: u32,
+    /// How many messages there are.
+    pub count: u32,
+    /// The index of the first.
+    pub index: u64,
 }
 
 /// All that the ids of one ledger's entries are made from.

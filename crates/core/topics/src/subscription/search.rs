@@ -10,6 +10,7 @@ use super::locator::Locator;
 use super::round::Round;
 use super::row_count::RowCount;
 use crate::api::admin::{Outcome, RequestId, ResetStep};
+use crate::api::groups::Follow;
 use crate::api::{Address, EntryPart, Event, Events, Located, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
@@ -71,8 +72,16 @@ struct ByIndex {
     locator: Locator,
     /// Whether the search is by time after all, so that the locator only knows the scale.
     is_by_time: bool,
-    /// The reader, and the id of its request.
-    asker: (Address, u64),
+    seeker: Seeker,
+}
+
+/// Who waits for a search by index.
+#[derive(Clone, Debug)]
+pub enum Seeker {
+    /// A reader, with the id of its request.
+    Reader(Address, u64),
+    /// The home of a consumer group, with the index that is looked for.
+    Group(Box<Follow>, u64),
 }
 
 impl Search {
@@ -104,26 +113,25 @@ impl Search {
         Self::among(entries.timeline.first_stored(time), time, None)
     }
 
-    /// A reader's move to an index, or to a publish `time`. It evicts nobody.
+    /// A move to an index, or to a publish `time`. It evicts nobody.
     pub fn for_index(
         locator: Locator,
         time: Option<WallTime>,
         entries: &Entries,
-        asker: (Address, u64),
+        seeker: Seeker,
     ) -> Box<Self> {
         let sought = time.unwrap_or_default();
         let mut search = Self::among(entries.timeline.first_published(sought), sought, None);
         search.end = entries.chain.readable_end();
-        search.by_index = Some(ByIndex { locator, is_by_time: time.is_some(), asker });
+        search.by_index = Some(ByIndex { locator, is_by_time: time.is_some(), seeker });
         search
     }
 
-    /// What to tell a reader that goes by indices, once it has ended.
-    pub fn located(&self) -> Option<(Address, Event<'static>)> {
-        let ByIndex { locator, is_by_time, asker: (address, request_id) } = self.by_index.as_ref()?;
+    /// Who has asked for it and what it has found, if it was by index and has ended.
+    pub fn located(&self) -> Option<(Seeker, Located)> {
+        let ByIndex { locator, is_by_time, seeker } = self.by_index.as_ref()?;
         let located = locator.located();
-        let index = if *is_by_time { 0 } else { located.index };
-        Some((*address, Event::Located(*request_id, Located { index, ..located })))
+        Some((seeker.clone(), Located { index: if *is_by_time { 0 } else { located.index }, ..located }))
     }
 
     /// Who has asked for it, if anybody has, and for what.
@@ -133,7 +141,7 @@ impl Search {
 
     /// The publish time to which somebody has sought, or at which a reader starts.
     pub fn time_sought(&self) -> Option<WallTime> {
-        self.entry.is_none().then_some(self.time)
+        (self.entry.is_none() && self.by_index.is_none()).then_some(self.time)
     }
 
     /// It will end no earlier than this.

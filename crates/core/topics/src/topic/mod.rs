@@ -49,6 +49,7 @@ use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset, metadata_of};
 use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
+use crate::homed_groups::Groups;
 use crate::places::Places;
 use crate::quirks::{Announcers, FormerUses, Known};
 use crate::sessions::Devices;
@@ -96,6 +97,8 @@ pub struct Topic {
     pub coordinator: Option<Box<Coordinator>>,
     /// Only if devices use it, or it stands for a home of their sessions.
     pub devices: Option<Box<Devices>>,
+    /// Only if it stands for a home of consumer groups.
+    pub groups: Option<Box<Groups>>,
     pub meter: Meter,
     /// Set if it is a feed's partition.
     pub feed: Option<Box<FeedPartition>>,
@@ -154,6 +157,7 @@ impl Topic {
             announcers: None,
             coordinator: None,
             devices: None,
+            groups: None,
             sizes: Sizes::default(),
             producers: Producers::default(),
             subscriptions: Subscriptions::default(),

@@ -279,6 +279,7 @@ impl Table {
         topic.forget_withheld();
         topic.announcers = None;
         topic.devices = None;
+        topic.groups = None;
         topic.entries.indices = None;
         topic.forget_tables();
         topic.compaction = None;

@@ -113,6 +113,7 @@ impl PartitionLog {
                     written.at > since
                         && !crate::billing::is_billing(&written.payload.bytes)
                         && !crate::devices::is_from_device(&written.payload.bytes)
+                        && !crate::kafka::is_from_kafka(&written.payload.bytes)
                         && !crate::check::compacted::is_block(&written.payload.bytes)
                 })
             };

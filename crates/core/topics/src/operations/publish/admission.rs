@@ -16,7 +16,7 @@ use crate::participant::Membership;
 use crate::quirks::{Presence, SendDigest};
 use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Policies};
+use crate::shared::{Context, Policies, Shared};
 
 /// Whether the send's producer may send now.
 #[inline]
@@ -31,13 +31,24 @@ pub fn may_send(
 
 /// What to publish in the send's place, if it has a field that must not be stored as it came. Each call removes one.
 #[inline(always)]
-pub fn normalise(shard: &Shard, incoming: Incoming, metadata: &Metadata, body: &Body) -> Option<Body> {
+pub fn normalise(
+    shard: &Shard,
+    incoming: Incoming,
+    metadata: &Metadata,
+    body: &Body,
+    shared: &Shared,
+) -> Option<Body> {
     if let Some(body) = body.with_token_moved(metadata) {
         return Some(body);
     }
     if metadata.index_bytes.is_some() {
         // A takeover would take it for the broker's, and would not know the send when it is repeated.
         return Some(body.without_index());
+    }
+    if metadata.series_bytes.is_some() && !shared.connections.client(incoming.address.client).goes_by_index()
+    {
+        // It could have the batch of one of Kafka's producers taken for a resend.
+        return Some(body.without_series());
     }
     if metadata.has_device_stamp && incoming.address.client != ClientId::DEVICES {
         // A takeover would credit it to a device.

@@ -13,6 +13,7 @@ mod duplicates;
 mod incoming;
 mod receipts;
 mod refusals;
+mod series;
 
 use ledger::log::Log;
 use message::Body;
@@ -36,11 +37,14 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         Ok(metadata) => metadata,
         Err(unfit) => return admission::turn_down(shard, incoming, unfit, cx),
     };
-    if let Some(body) = admission::normalise(shard, incoming, &metadata, &body) {
+    if let Some(body) = admission::normalise(shard, incoming, &metadata, &body, cx.shared) {
         return publish(shard, incoming, body, cx);
     }
     let summary = Summary::of(&metadata);
     if !admission::admit(shard, incoming, &metadata, &body, cx) {
+        return;
+    }
+    if metadata.series().is_some_and(|series| !series::admit(shard, incoming, series, &metadata, cx)) {
         return;
     }
     let Some(stamp) = duplicates::deduplicate(shard, incoming, &metadata, &body, cx) else { return };
@@ -50,6 +54,9 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     append::account(shard, incoming, &metadata, &body, cx);
     let publish = incoming.accepted(stamp, summary, cx.now);
     let index = shard.table[incoming.ledger].entries.assign_index(&metadata);
+    if let Some(index) = index.filter(|_| metadata.series_bytes.is_some()) {
+        series::place(shard, incoming, index, &metadata, cx);
+    }
     if shard.table[incoming.ledger].source.is_some() {
         append::with_pointer(shard, publish, index, &metadata, &body, cx);
     } else {

@@ -1,0 +1,167 @@
+//! A producer's batch as an entry, which is a batch as Pulsar's clients lay it out.
+
+use std::borrow::Cow;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Buf;
+use kafka_protocol::ResponseError as Code;
+use ledger::WallTime;
+use message::{BATCH_MESSAGES_MAX, Body, Metadata, Part, Series, UNCOMPRESSED_BYTES_MAX};
+
+use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC, codecs, varint};
+use crate::fault::Fault;
+
+/// Key_Shared routes a whole batch by one key, and these batches mix keys. Under one key, each stays in order.
+const ORDERING_KEY: &[u8] = b"kafka";
+/// Properties are told apart by their names. Of more headers than this, that is not worked out, and none becomes one.
+const PROPERTIES_MAX: usize = 256;
+const CODEC_BITS: u16 = 7;
+/// The attributes of a batch in a transaction, and of one that ends it.
+const TRANSACTION_BITS: u16 = 0x30;
+
+/// A batch that has been checked and converted, and lacks only its metadata.
+#[derive(Debug)]
+pub struct Incoming {
+    payload: Vec<u8>,
+    /// If the payload is compressed, its size before that.
+    uncompressed_size: Option<u32>,
+    count: u32,
+    /// The latest of its records' times, if any has one.
+    time: Option<u64>,
+    /// Its producer's ID and epoch and its first sequence number, if that producer is idempotent.
+    numbers: Option<(i64, u16, u32)>,
+}
+
+impl Incoming {
+    /// Converts what a request has for one partition. `room` is what its batches may still take uncompressed, and
+    /// `stored_max` the size of the largest message.
+    pub fn convert(batch: &[u8], room: &mut usize, stored_max: usize) -> Result<Self, Fault> {
+        let invalid = |reason| Fault::new(Code::InvalidRecord, reason);
+        if batch.get(16).is_some_and(|&magic| magic != MAGIC) {
+            return Err(Fault::new(
+                Code::UnsupportedForMessageFormat,
+                "only record batches of format 2 are taken",
+            ));
+        }
+        let (mut header, packed) =
+            batch.split_at_checked(HEADER_BYTES).ok_or(invalid("the batch is cut short"))?;
+        let (_base, length, _leader_epoch, _magic) =
+            (header.get_i64(), header.get_u32(), header.get_i32(), header.get_u8());
+        if length as usize != batch.len() - LENGTH_END {
+            return Err(invalid("a request must have exactly one batch for each partition"));
+        }
+        if header.get_u32() != crc_fast::crc32_iscsi(&batch[CHECKSUM_END..]) {
+            return Err(Fault::new(Code::CorruptMessage, "the batch does not match its checksum"));
+        }
+        let (attributes, last_delta, first_time, _max_time) =
+            (header.get_u16(), header.get_i32(), header.get_i64(), header.get_i64());
+        let (producer, epoch, first, count) =
+            (header.get_i64(), header.get_i16(), header.get_i32(), header.get_u32());
+        if attributes & TRANSACTION_BITS != 0 {
+            return Err(invalid(crate::fault::NO_TRANSACTIONS));
+        }
+        if count == 0
+            || i64::from(count) != i64::from(last_delta) + 1
+            || (producer >= 0 && (epoch < 0 || first < 0))
+        {
+            return Err(invalid("the batch's numbers contradict each other"));
+        }
+        let (codec, bytes_max) = ((attributes & CODEC_BITS) as u8, UNCOMPRESSED_BYTES_MAX.min(*room));
+        // A batch that fails has taken its time too.
+        *room -= bytes_max;
+        let records =
+            if codec == 0 { Cow::from(packed) } else { codecs::decompress(codec, packed, bytes_max)?.into() };
+        *room += bytes_max.saturating_sub(records.len());
+        let too_large = || Fault::new(Code::MessageTooLarge, "the batch is too large; lower `batch.size`");
+        if count > BATCH_MESSAGES_MAX {
+            return Err(too_large());
+        }
+        let (mut payload, time) =
+            transcribe(&records, count, first_time).ok_or(invalid("a record is malformed"))?;
+        // A delivery of a batch that is acked in part lists its messages, and that list must fit too.
+        let stored_max = stored_max.saturating_sub(count as usize / 5);
+        if payload.len() > UNCOMPRESSED_BYTES_MAX {
+            return Err(too_large());
+        }
+        let uncompressed_size = (codec != 0 || payload.len() > stored_max).then_some(payload.len() as u32);
+        if uncompressed_size.is_some() {
+            payload = lz4_flex::block::compress(&payload);
+        }
+        let numbers = (producer >= 0).then_some((producer, epoch.cast_unsigned(), first.cast_unsigned()));
+        let incoming = Self { payload, uncompressed_size, count, time, numbers };
+        if incoming.bytes() > stored_max { Err(too_large()) } else { Ok(incoming) }
+    }
+
+    /// How many records it has.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// What it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.payload.len()
+    }
+
+    /// Whether its resends can be recognised.
+    pub fn is_idempotent(&self) -> bool {
+        self.numbers.is_some()
+    }
+
+    /// The entry, as the producer with this name sends it under this number. It has come with a token of this `subject`.
+    pub fn into_entry(self, producer_name: &str, sequence_id: u64, subject: &str, now: WallTime) -> Body {
+        let series = self.numbers.map_or_else(Series::default, |(id, epoch, first)| {
+            // Nobody can have another subject's batch taken for a resend, even if it has learnt that one's ID.
+            let producer =
+                siphasher::sip::SipHasher13::new_with_keys(id.cast_unsigned(), 0).hash(subject.as_bytes());
+            Series { producer: producer.max(1), epoch, first }
+        });
+        let metadata = Metadata {
+            producer_name,
+            sequence_id,
+            highest_sequence_id: sequence_id + u64::from(self.count) - 1,
+            publish_time: self.time.unwrap_or(now.0),
+            batch_size: Some(self.count),
+            ordering_key: Some(ORDERING_KEY),
+            compression: if self.uncompressed_size.is_some() { message::LZ4 } else { 0 },
+            uncompressed_size: self.uncompressed_size.unwrap_or(self.payload.len() as u32),
+            series_bytes: Some(&series.to_bytes()),
+            ..Metadata::default()
+        };
+        Body::compose(&metadata, &self.payload)
+    }
+}
+
+/// The payload of a batch with these records, and the latest of their times.
+fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8>, Option<u64>)> {
+    let mut payload = Vec::with_capacity(records.len() + 12 * records.len().min(count as usize));
+    let (mut latest, mut properties) = (None, Vec::<[&[u8]; 2]>::new());
+    for place in 0..count {
+        let mut record = varint::take_bytes(&mut records)??.get(1..)?;
+        let event_time = u64::try_from(first_time.wrapping_add(varint::take(&mut record)?)).ok();
+        (varint::take(&mut record)? == i64::from(place)).then_some(())?;
+        let (key, value) = (varint::take_bytes(&mut record)?, varint::take_bytes(&mut record)?);
+        properties.clear();
+        let headers = varint::visit_headers(record, |name, value| {
+            let is_text = |bytes| str::from_utf8(bytes).is_ok();
+            if let Some(value) = value.filter(|value| is_text(name) && is_text(value))
+                && properties.len() < PROPERTIES_MAX
+            {
+                // Of a repeated header, Kafka's clients take the last.
+                properties.retain(|[earlier, _]| *earlier != name);
+                properties.push([name, value]);
+            }
+        })?;
+        let in_base64 = key.filter(|key| str::from_utf8(key).is_err()).map(|key| BASE64_STANDARD.encode(key));
+        let part = Part {
+            key: in_base64.as_ref().map(String::as_bytes).or(key),
+            is_key_base64: in_base64.is_some(),
+            value,
+            event_time,
+            exact_headers: (headers != properties.len()).then_some(record),
+        };
+        part.append_to(&properties, &mut payload);
+        latest = latest.max(event_time);
+    }
+    records.is_empty().then_some((payload, latest))
+}

@@ -1,0 +1,44 @@
+//! The lanes of a cluster, as Kafka's clients are told of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kafka_protocol::messages::BrokerId;
+use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
+use kafka_protocol::protocol::StrBytes;
+use lane::{Lane, LaneAddress};
+
+use crate::names::text;
+
+/// A lane's ID is a hash of its address, so all lanes agree on it without asking.
+pub struct Brokers<'a>(BTreeMap<LaneAddress<'a>, (BrokerId, Option<&'a str>)>);
+
+impl<'a> Brokers<'a> {
+    pub fn of(lane: &'a Lane) -> Self {
+        let mut taken = BTreeSet::new();
+        let with_id = |(address, rack): (LaneAddress<'a>, _)| {
+            let mut id = message::key_hash(format!("{}:{}", address.host, address.port).as_bytes()) >> 2;
+            while !taken.insert(id) {
+                id += 1;
+            }
+            (address, (BrokerId(id.cast_signed()), rack))
+        };
+        Self(BTreeMap::from_iter(lane.all_lanes()).into_iter().map(with_id).collect())
+    }
+
+    pub fn id_of(&self, address: LaneAddress) -> Option<BrokerId> {
+        self.0.get(&address).map(|&(id, _)| id)
+    }
+
+    pub fn describe(&self) -> Vec<MetadataResponseBroker> {
+        let describe = |(address, &(id, rack)): (&LaneAddress, &(BrokerId, Option<&str>))| {
+            let broker = MetadataResponseBroker::default().with_node_id(id).with_rack(rack.map(text));
+            broker.with_host(host_of(*address)).with_port(address.port.into())
+        };
+        self.0.iter().map(describe).collect()
+    }
+}
+
+/// Clients put the brackets around an address of IPv6 themselves.
+pub fn host_of(address: LaneAddress) -> StrBytes {
+    text(address.host.trim_matches(['[', ']']))
+}

@@ -1,0 +1,67 @@
+//! The calls that may come before a login: ApiVersions, SaslHandshake and SaslAuthenticate.
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{
+    ApiKey, ApiVersionsResponse, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest,
+    SaslHandshakeResponse,
+};
+use security::TokenKeys;
+
+use crate::call::Reply;
+use crate::context::Cx;
+use crate::fault::{Fault, code_of};
+use crate::frame::{Frame, OFFERED};
+use crate::login::{Login, MECHANISMS};
+use crate::names::text;
+
+/// The error says why the connection must be closed at once.
+pub fn greet(
+    key: ApiKey,
+    frame: &Frame,
+    login: &mut Login,
+    keys: Option<&TokenKeys>,
+    cx: &mut Cx,
+) -> Result<Reply, String> {
+    let head = frame.head();
+    let farewell =
+        |fault: Fault| format!("its login has failed with the code {}. {}", fault.code(), fault.reason());
+    match key {
+        ApiKey::SaslHandshake => {
+            let request: SaslHandshakeRequest = frame.decode()?;
+            // After version 0, which clients expect to be offered, the token would come without a frame.
+            let outcome = if head.version == 0 {
+                Err(Code::UnsupportedVersion.into())
+            } else {
+                login.choose(&request.mechanism)
+            };
+            let answer = SaslHandshakeResponse::default()
+                .with_error_code(code_of(&outcome))
+                .with_mechanisms(MECHANISMS.map(text).into());
+            Ok(Reply { frame: head.answer(&answer), farewell: outcome.err().map(farewell) })
+        }
+        ApiKey::SaslAuthenticate => {
+            let request: SaslAuthenticateRequest = frame.decode()?;
+            let outcome = login.authenticate(&request.auth_bytes, keys, cx);
+            let answer = SaslAuthenticateResponse::default()
+                .with_error_code(code_of(&outcome))
+                .with_error_message(outcome.as_ref().err().and_then(Fault::message))
+                .with_session_lifetime_ms(*outcome.as_ref().unwrap_or(&0));
+            Ok(Reply { frame: head.answer(&answer), farewell: outcome.err().map(farewell) })
+        }
+        _ => {
+            let offered = OFFERED.iter().map(|&(key, first, last)| {
+                ApiVersion::default().with_api_key(key as i16).with_min_version(first).with_max_version(last)
+            });
+            let answer = ApiVersionsResponse::default().with_api_keys(offered.collect());
+            let is_offered =
+                OFFERED.iter().any(|&(it, first, last)| it == key && (first..=last).contains(&head.version));
+            Ok(Reply::from(if is_offered {
+                head.answer(&answer)
+            } else {
+                // Every client reads that, and asks again in a version that it lists.
+                head.in_version(0).answer(&answer.with_error_code(Code::UnsupportedVersion.code()))
+            }))
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! A request's frame and its header, which calls are offered, and the frame of an answer.
+
+use bytes::{Buf, Bytes};
+use kafka_protocol::messages::{ApiKey, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
+use lane::Decoded;
+use lane::traffic::Work;
+
+/// The largest frame. It is what a lane's buffers are made for.
+const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
+/// The largest that is no produce. Decoding takes up to about fifty times a frame's size, for a moment.
+const CONTROL_BYTES_MAX: usize = 2 << 20;
+/// A key, a version, a correlation ID and the length of the client's name.
+const HEADER_BYTES: usize = 10;
+
+/// Each call with its lowest and its highest version. None of these needs topic IDs, leader epochs or fetch sessions.
+pub const OFFERED: &[(ApiKey, i16, i16)] = &[
+    // librdkafka compresses only if version 0 is offered, although it never sends that.
+    (ApiKey::Produce, 0, 8),
+    (ApiKey::Fetch, 4, 11),
+    (ApiKey::ListOffsets, 1, 5),
+    (ApiKey::Metadata, 0, 8),
+    (ApiKey::OffsetCommit, 2, 7),
+    (ApiKey::OffsetFetch, 1, 5),
+    (ApiKey::FindCoordinator, 0, 2),
+    (ApiKey::JoinGroup, 0, 5),
+    (ApiKey::Heartbeat, 0, 3),
+    (ApiKey::LeaveGroup, 0, 3),
+    (ApiKey::SyncGroup, 0, 3),
+    (ApiKey::DescribeGroups, 0, 4),
+    (ApiKey::ListGroups, 0, 2),
+    (ApiKey::SaslHandshake, 0, 1),
+    (ApiKey::ApiVersions, 0, 3),
+    (ApiKey::CreateTopics, 2, 4),
+    (ApiKey::DeleteTopics, 1, 3),
+    (ApiKey::InitProducerId, 0, 1),
+    (ApiKey::DescribeConfigs, 1, 3),
+    (ApiKey::SaslAuthenticate, 0, 1),
+    (ApiKey::CreatePartitions, 0, 1),
+    (ApiKey::DeleteGroups, 0, 1),
+    (ApiKey::IncrementalAlterConfigs, 0, 0),
+    (ApiKey::OffsetDelete, 0, 0),
+];
+
+/// Whether a connection that begins with these bytes speaks Kafka's protocol.
+///
+/// A size is followed by a small key and a small version. In Pulsar's first frame it is followed by that size less four.
+#[inline]
+pub fn is_request(bytes: &[u8]) -> bool {
+    match *bytes {
+        [0, _, high, low, 0, key @ ..=127, 0, version @ ..=31, ..] => {
+            (key > 0 || version <= 8) && (key, high, low) != (0, 0, version + 4)
+        }
+        _ => false,
+    }
+}
+
+/// One request, whose body has not been decoded.
+#[derive(Debug)]
+pub struct Frame {
+    key: i16,
+    head: Head,
+    client: Bytes,
+    body: Bytes,
+}
+
+/// What an answer must know of its request.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub version: i16,
+    correlation: i32,
+}
+
+impl Frame {
+    /// The first frame of `bytes`.
+    pub fn split(bytes: &[u8]) -> Decoded<Self> {
+        let Some((&[a, b, c, d, key_high, key_low], _)) = bytes.split_first_chunk() else {
+            return Decoded::Partial(None);
+        };
+        let (size, key) =
+            (u32::from_be_bytes([a, b, c, d]) as usize, i16::from_be_bytes([key_high, key_low]));
+        let size_max = if key == ApiKey::Produce as i16 { FRAME_BYTES_MAX - 4 } else { CONTROL_BYTES_MAX };
+        if !(HEADER_BYTES..=size_max).contains(&size) {
+            return Decoded::Malformed(format!(
+                "a request of {size} bytes has come, and {size_max} is the most"
+            ));
+        }
+        let Some(frame) = bytes.get(6..4 + size) else { return Decoded::Partial(Some(4 + size)) };
+        let mut body = Bytes::copy_from_slice(frame);
+        let head = Head { version: body.get_i16(), correlation: body.get_i32() };
+        let name_bytes = body.get_i16().max(0) as usize;
+        if name_bytes > body.len() {
+            return Decoded::Malformed("a client's name is longer than its request".into());
+        }
+        let client = body.split_to(name_bytes);
+        Decoded::Frame(Self { key, head, client, body }, 4 + size)
+    }
+
+    pub(crate) fn work(&self) -> Work {
+        // Converting a batch takes time, whether or not it is compressed.
+        if self.key == ApiKey::Produce as i16 { Work::CompressedPublish } else { Work::Other }
+    }
+
+    /// Its call, or why it cannot be answered. ApiVersions may come in any version.
+    pub(crate) fn call(&self) -> Result<ApiKey, String> {
+        let (key, version) = (self.key, self.head.version);
+        match OFFERED.iter().find(|(offered, ..)| *offered as i16 == key) {
+            Some(&(call, first, last))
+                if (first..=last).contains(&version) || call == ApiKey::ApiVersions =>
+            {
+                Ok(call)
+            }
+            Some((call, ..)) => Err(format!("version {version} of {call:?} is not offered")),
+            None => Err(format!("the call with the key {key} is not offered")),
+        }
+    }
+
+    pub(crate) fn head(&self) -> Head {
+        self.head
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.client.len() + self.body.len()
+    }
+
+    /// What its client calls itself, cut to a length that is worth keeping.
+    pub(crate) fn client(&self) -> String {
+        String::from_utf8_lossy(&self.client[..self.client.len().min(256)]).into_owned()
+    }
+
+    pub(crate) fn decode<T: Decodable>(&self) -> Result<T, String> {
+        T::decode(&mut self.body.clone(), self.head.version)
+            .map_err(|error| format!("a request is malformed: {error}"))
+    }
+}
+
+impl Head {
+    /// The same request, to be answered in another version.
+    pub fn in_version(self, version: i16) -> Self {
+        Self { version, ..self }
+    }
+
+    /// The frame of an answer, which must have nothing that its version lacks.
+    pub fn answer<T: Encodable + HeaderVersion>(self, answer: &T) -> Vec<u8> {
+        let size = answer.compute_size(self.version).expect("the answer fits its version");
+        let mut frame = Vec::with_capacity(size + 12);
+        message::fields::put_sized(&mut frame, |out| {
+            let header = ResponseHeader::default().with_correlation_id(self.correlation);
+            header.encode(out, T::header_version(self.version)).expect("a header fits any version");
+            answer.encode(out, self.version).expect("the answer fits its version");
+        });
+        frame
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_first_frame_of_pulsars_is_taken_for_a_request() {
+        for size in 4..(1_u32 << 16) {
+            assert!(!is_request(&[size.to_be_bytes(), (size - 4).to_be_bytes()].concat()), "{size}");
+        }
+        assert!(!is_request(&[lane::Mail::MAGIC, [0; 4]].concat()));
+        assert!(is_request(&[0, 0, 0, 10, 0, 18, 0, 4]) && is_request(&[0, 1, 0, 0, 0, 0, 0, 7]));
+    }
+
+    #[test]
+    fn a_frame_that_is_too_large_is_refused_by_its_first_bytes() {
+        assert!(matches!(Frame::split(&[0, 0x30, 0, 0, 0, 3]), Decoded::Malformed(_)));
+        assert!(matches!(Frame::split(&[0, 0x30, 0, 0, 0, 0]), Decoded::Partial(Some(0x30_0004))));
+        assert!(matches!(Frame::split(&[0, 0x60, 0, 0, 0, 0]), Decoded::Malformed(_)));
+    }
+}

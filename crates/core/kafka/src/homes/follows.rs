@@ -1,0 +1,166 @@
+//! Asking topics' owners to have their subscriptions follow commits. A letter may be lost, so each is repeated until it is answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lane::ClientId;
+use ledger::Time;
+use smol_str::SmolStr;
+use topics::groups::{Follow, Followed, Hold};
+use topics::stored::{Commit, GroupPartition};
+
+use crate::context::Cx;
+
+/// A letter is repeated after the first of these, and then after ever longer, up to the second.
+const REPEAT: (Duration, Duration) = (Duration::from_millis(25), Duration::from_secs(2));
+/// So many letters for which no call waits are unanswered at most.
+const BACKGROUND_MAX: usize = 2048;
+
+/// A group by its key in its home, and one of its partitions.
+pub type Subject = (SmolStr, GroupPartition);
+
+enum Purpose {
+    Call(ClientId),
+    Background(Subject),
+}
+
+struct Open {
+    follow: Follow,
+    purpose: Purpose,
+    again_at: Time,
+    wait: Duration,
+}
+
+#[derive(Default)]
+pub struct Follows {
+    open: BTreeMap<u64, Open>,
+    schedule: BTreeSet<(Time, u64)>,
+    /// The questions of each connection's first call, with their answers.
+    of_calls: BTreeMap<ClientId, BTreeMap<u64, Option<Followed>>>,
+    /// The commits that are not durable yet, by the number under which their home will say that they are.
+    unsaved: BTreeMap<u64, Vec<(Subject, Follow)>>,
+    /// The durable commits that have yet to be followed. Only the latest of each partition matters.
+    wanted: BTreeMap<Subject, Follow>,
+    /// Those that have a letter on its way, with the next one.
+    under_way: BTreeMap<Subject, Option<Follow>>,
+}
+
+/// The letter about a commit. If it is to `verify` that, the owner says so if its topic has been deleted since.
+pub fn letter(group: &str, commit: &Commit, hold: Hold, verify: bool, cx: &Cx) -> Follow {
+    let Commit { topic, ordinal, serial, .. } = commit.clone();
+    Follow {
+        topic,
+        ordinal: ordinal.filter(|_| verify),
+        group: group.into(),
+        hold,
+        serial,
+        asker: (cx.lane.id(), 0),
+    }
+}
+
+impl Follows {
+    /// Asks for a connection's first call, and returns the number of the question.
+    pub fn ask(&mut self, client: ClientId, follow: Follow, cx: &mut Cx) -> u64 {
+        let number = self.open(follow, Purpose::Call(client), cx);
+        self.of_calls.entry(client).or_default().insert(number, None);
+        number
+    }
+
+    pub fn answer(&self, client: ClientId, number: u64) -> Option<Followed> {
+        *self.of_calls.get(&client)?.get(&number)?
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        for number in self.of_calls.remove(&client).unwrap_or_default().into_keys() {
+            self.close(number);
+        }
+    }
+
+    /// Has a durable commit followed, sooner or later.
+    pub fn want(&mut self, subject: Subject, follow: Follow) {
+        match self.under_way.get_mut(&subject) {
+            Some(next) => *next = Some(follow),
+            None => drop(self.wanted.insert(subject, follow)),
+        }
+    }
+
+    /// The same for commits that are durable once the answer with this number has come.
+    pub fn want_after(&mut self, number: u64, follows: Vec<(Subject, Follow)>) {
+        self.unsaved.insert(number, follows);
+    }
+
+    /// Gives up the commits that are meant.
+    pub fn give_up(&mut self, is_meant: impl Fn(&Subject) -> bool) {
+        self.wanted.retain(|subject, _| !is_meant(subject));
+        self.unsaved.retain(|_, follows| {
+            follows.retain(|(subject, _)| !is_meant(subject));
+            !follows.is_empty()
+        });
+        self.under_way.retain(|subject, _| !is_meant(subject));
+        let meant = self
+            .open
+            .iter()
+            .filter(|(_, open)| matches!(&open.purpose, Purpose::Background(it) if is_meant(it)));
+        for number in Vec::from_iter(meant.map(|(&number, _)| number)) {
+            self.close(number);
+        }
+    }
+
+    /// Takes the answers that have come, and sends what is due. Returns the answers for which no call waits.
+    pub fn advance(&mut self, cx: &mut Cx) -> Vec<(Subject, Follow, Followed)> {
+        let mut answered = Vec::new();
+        for (number, answer) in cx.lane.take_followed() {
+            for (subject, follow) in self.unsaved.remove(&number).unwrap_or_default() {
+                self.want(subject, follow);
+            }
+            let Some(Open { follow, purpose, .. }) = self.close(number) else { continue };
+            match purpose {
+                Purpose::Call(client) => {
+                    self.of_calls.entry(client).or_default().insert(number, Some(answer));
+                    cx.agenda.stirred.insert(client);
+                }
+                Purpose::Background(subject) => {
+                    self.wanted.extend(
+                        self.under_way.remove(&subject).flatten().map(|next| (subject.clone(), next)),
+                    );
+                    answered.push((subject, follow, answer));
+                }
+            }
+        }
+        while self.under_way.len() < BACKGROUND_MAX
+            && let Some((subject, follow)) = self.wanted.pop_first()
+        {
+            self.under_way.insert(subject.clone(), None);
+            self.open(follow, Purpose::Background(subject), cx);
+        }
+        while let Some(&(_, number)) = self.schedule.first().filter(|&&(at, _)| at <= cx.now()) {
+            let open = self.close(number).expect("what is scheduled is open");
+            self.send(number, Open { wait: (2 * open.wait).min(REPEAT.1), ..open }, cx);
+        }
+        answered
+    }
+
+    /// When [`Self::advance`] must next be called.
+    pub fn deadline(&self) -> Time {
+        let may_send = !self.wanted.is_empty() && self.under_way.len() < BACKGROUND_MAX;
+        if may_send { Time::default() } else { self.schedule.first().map_or(Time::NEVER, |&(at, _)| at) }
+    }
+
+    fn open(&mut self, mut follow: Follow, purpose: Purpose, cx: &mut Cx) -> u64 {
+        let number = cx.fresh_id();
+        follow.asker.1 = number;
+        self.send(number, Open { follow, purpose, again_at: Time::NEVER, wait: REPEAT.0 }, cx);
+        number
+    }
+
+    fn send(&mut self, number: u64, open: Open, cx: &mut Cx) {
+        cx.lane.post_follow(open.follow.clone());
+        let again_at = cx.now() + open.wait;
+        self.schedule.insert((again_at, number));
+        self.open.insert(number, Open { again_at, ..open });
+    }
+
+    fn close(&mut self, number: u64) -> Option<Open> {
+        self.open.remove(&number).inspect(|open| _ = self.schedule.remove(&(open.again_at, number)))
+    }
+}

@@ -1,0 +1,223 @@
+//! The homes that a lane has, with what is not durable of their groups. All of that is dropped when a home moves.
+
+pub mod follows;
+pub mod membership;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
+
+use budget::Charge;
+use kafka_protocol::ResponseError as Code;
+use lane::ClientId;
+use ledger::{GenerationId, Time};
+use records::{HOMES, TopicName};
+use smol_str::SmolStr;
+use topics::StoredGroup;
+use topics::groups::{Follow, Followed, Hold};
+use topics::stored::{Commit, GroupPartition, GroupRecord, SavedGroup};
+
+use self::follows::{Follows, letter};
+use self::membership::Membership;
+use crate::context::{Cx, Order};
+
+/// What a group, a member or an offset takes beside its names and its bytes. It is kept twice, and is in snapshots.
+const PART_BYTES: usize = 1024;
+
+/// A group by its key, which is its namespace, a slash and its name.
+pub struct Group {
+    pub membership: Membership,
+    /// The connections whose first calls wait for it to change.
+    pub waiting: BTreeSet<ClientId>,
+    /// What it has in the schedule.
+    deadline: Time,
+    charge: Charge,
+}
+
+#[derive(Default)]
+pub struct Homes {
+    /// The tenure of each home that this lane has loaded, by its topic.
+    tenures: BTreeMap<TopicName, GenerationId>,
+    groups: BTreeMap<SmolStr, Group>,
+    schedule: BTreeSet<(Time, SmolStr)>,
+    pub follows: Follows,
+    /// Counts the commits.
+    commits: u64,
+}
+
+/// The topic that stands for the home of the group with this key.
+pub fn home_of(key: &str) -> TopicName {
+    TopicName::of_home(message::key_hash(key.as_bytes()) % HOMES)
+}
+
+/// The namespace and the name in a key. A name may have slashes, and a namespace has just one.
+pub fn split(key: &str) -> (&str, &str) {
+    let (slash, _) = key.match_indices('/').nth(1).expect("a key begins with a namespace");
+    (&key[..slash], &key[slash + 1..])
+}
+
+impl Homes {
+    /// Makes sure that a home is loaded, and returns its tenure. It is pending while it is being taken over or created.
+    pub fn enter(&mut self, home: &TopicName, cx: &mut Cx) -> Poll<Result<GenerationId, Code>> {
+        if let Some(tenure) = self.refresh(home, cx) {
+            return Poll::Ready(Ok(tenure));
+        }
+        if cx.lane.claim_for(home) {
+            cx.order(Order::CreateHome(home.clone()));
+        } else if cx.lane.lane_for(home).is_some_and(|lane| Some(lane) != cx.lane.own_address()) {
+            return Poll::Ready(Err(Code::NotCoordinator));
+        }
+        Poll::Pending
+    }
+
+    /// Every group that is loaded and whose key begins so.
+    pub fn beginning_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a SmolStr, &'a Group)> {
+        self.groups.range(SmolStr::from(prefix)..).take_while(move |(key, _)| key.starts_with(prefix))
+    }
+
+    pub fn group(&mut self, key: &str) -> Option<&mut Group> {
+        self.groups.get_mut(key)
+    }
+
+    /// A group that is made for this subject if it is new. It lasts only if it then gets a member or an offset.
+    pub fn group_for(&mut self, key: &SmolStr, subject: &str, cx: &mut Cx) -> &mut Group {
+        let saved = || SavedGroup { subject: subject.into(), ..SavedGroup::default() };
+        self.groups.entry(key.clone()).or_insert_with(|| Group::new(key, saved(), cx))
+    }
+
+    /// The count for the serial of a new commit.
+    pub fn next_count(&mut self) -> u64 {
+        self.commits += 1;
+        self.commits
+    }
+
+    /// Call it whenever a group may have changed. Its home must have been entered in this turn.
+    pub fn settle(&mut self, key: &SmolStr, cx: &mut Cx) {
+        let Some(group) = self.groups.get_mut(key) else { return };
+        if group.membership.take_change() {
+            cx.agenda.stirred.append(&mut group.waiting);
+        }
+        let mut store = cx.lane.group_store(&home_of(key)).expect("it has been entered");
+        let commits = store.groups().get(key).map(|stored| stored.commits().len());
+        self.schedule.remove(&(group.deadline, key.clone()));
+        if group.membership.group().members.is_empty() && commits.unwrap_or(0) == 0 {
+            commits.inspect(|_| store.change(key, GroupRecord::Deleted));
+            self.groups.remove(key);
+            return;
+        }
+        if let Some(saved) = group.membership.take_unsaved() {
+            store.change(key, GroupRecord::Settled(saved));
+        }
+        group.recount(commits.unwrap_or(0));
+        group.deadline = group.membership.deadline();
+        self.schedule.insert((group.deadline, key.clone()));
+    }
+
+    pub fn forget_questions_of(&mut self, client: ClientId) {
+        self.follows.forget(client);
+    }
+
+    /// Runs the timers that are due, and takes the owners' answers.
+    pub fn advance(&mut self, cx: &mut Cx) {
+        while self.schedule.first().is_some_and(|(at, _)| *at <= cx.now()) {
+            let (_, key) = self.schedule.pop_first().expect("it has just been seen");
+            if self.refresh(&home_of(&key), cx).is_some()
+                && let Some(group) = self.groups.get_mut(&key)
+            {
+                group.membership.advance(cx.now());
+                self.settle(&key, cx);
+            }
+        }
+        for ((key, partition), follow, answer) in self.follows.advance(cx) {
+            if self.refresh(&home_of(&key), cx).is_some() {
+                self.on_followed(&key, partition, &follow, answer, cx);
+            }
+        }
+    }
+
+    /// When [`Self::advance`] must next be called.
+    pub fn deadline(&self) -> Time {
+        self.schedule.first().map_or(Time::NEVER, |&(at, _)| at).min(self.follows.deadline())
+    }
+
+    /// Loads the homes that this lane has taken over, so that their members expire and their commits are followed.
+    pub fn review(&mut self, cx: &mut Cx) {
+        for home in (0..HOMES).map(TopicName::of_home) {
+            if self.tenures.contains_key(&home) || cx.lane.has_groups(&home) {
+                self.refresh(&home, cx);
+            }
+        }
+    }
+
+    /// Takes what an owner has said of a commit, unless there has been another since.
+    pub fn on_followed(
+        &mut self,
+        key: &SmolStr,
+        partition: GroupPartition,
+        follow: &Follow,
+        answer: Followed,
+        cx: &mut Cx,
+    ) {
+        let mut store = cx.lane.group_store(&home_of(key)).expect("it has been entered");
+        let commit = store.groups().get(key).and_then(|group| group.commits().get(&partition));
+        let record = match (commit.filter(|commit| commit.serial == follow.serial), answer) {
+            (Some(commit), Followed::Done(ordinal)) if commit.ordinal != Some(ordinal) => {
+                GroupRecord::Committed(partition, Commit { ordinal: Some(ordinal), ..commit.clone() })
+            }
+            // In a new topic of that name, the offset would name another record.
+            (Some(_), Followed::Gone) => GroupRecord::Uncommitted(partition),
+            _ => return,
+        };
+        store.change(key, record);
+        self.settle(key, cx);
+    }
+
+    /// Drops what is left of an earlier tenure of a home, and loads the present one. Returns that, if the lane has the home.
+    fn refresh(&mut self, home: &TopicName, cx: &mut Cx) -> Option<GenerationId> {
+        let tenure = cx.lane.group_store(home).map(|store| store.tenure());
+        if tenure == self.tenures.get(home).copied() {
+            return tenure;
+        }
+        if self.tenures.remove(home).is_some() {
+            self.follows.give_up(|(key, _)| home_of(key) == *home);
+            for (key, mut group) in self.groups.extract_if(.., |key, _| home_of(key) == *home) {
+                self.schedule.remove(&(group.deadline, key));
+                cx.agenda.stirred.append(&mut group.waiting);
+            }
+        }
+        self.tenures.insert(home.clone(), tenure?);
+        let copy = |(key, group): (&SmolStr, &StoredGroup)| {
+            (key.clone(), group.settled().clone(), group.commits().clone())
+        };
+        for (key, saved, commits) in Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy)) {
+            // The last owner may have gone before its last commits were followed.
+            for (partition, commit) in commits {
+                let follow = letter(split(&key).1, &commit, Hold::Exactly(commit.index), true, cx);
+                self.follows.want((key.clone(), partition), follow);
+            }
+            self.groups.insert(key.clone(), Group::new(&key, saved, cx));
+            self.settle(&key, cx);
+        }
+        tenure
+    }
+}
+
+impl Group {
+    fn new(key: &str, saved: SavedGroup, cx: &mut Cx) -> Self {
+        let [fixed, _] = cx.lane.device_accounts(split(key).0);
+        let membership = Membership::load(saved, cx.now());
+        Self { membership, waiting: BTreeSet::new(), deadline: Time::NEVER, charge: fixed.charge(0) }
+    }
+
+    /// Whether its namespace has memory for so many more members or offsets, and so many bytes.
+    pub fn has_room_for(&self, parts: usize, bytes: usize) -> bool {
+        self.charge.account().admits(parts * PART_BYTES + 3 * bytes)
+    }
+
+    fn recount(&mut self, commits: usize) {
+        let members = &self.membership.group().members;
+        let bytes = members
+            .iter()
+            .map(|it| it.assignment.len() + it.protocols.iter().map(|(_, it)| it.len()).sum::<usize>());
+        self.charge.set((1 + members.len() + commits) * PART_BYTES + 3 * bytes.sum::<usize>());
+    }
+}

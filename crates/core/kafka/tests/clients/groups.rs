@@ -1,0 +1,138 @@
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::{
+    HeartbeatRequest, JoinGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
+};
+use records::TopicName;
+use topics::admin::{Outcome, Request, RequestId, Verb};
+use topics::groups::{Follow, Hold, Serial};
+
+use super::*;
+
+const GROUP: &str = "billing";
+const NOBODY: (&str, i32) = ("", -1);
+
+/// A topic of ten entries, with one record each.
+fn filled() -> (Rig, Caller) {
+    let (mut rig, mut caller) = begin();
+    (0..10).for_each(|number| drop(caller.ask(&mut rig, &batch(7, number..number + 1))));
+    (rig, caller)
+}
+
+fn commit(rig: &mut Rig, caller: &mut Caller, member: (&str, i32), offset: i64) -> i16 {
+    caller.ask(rig, &kafka::commit(GROUP, member, TOPIC, offset)).topics[0].partitions[0].error_code
+}
+
+fn committed(rig: &mut Rig, caller: &mut Caller) -> Option<i64> {
+    Some(caller.ask(rig, &kafka::offsets(GROUP)).topics.first()?.partitions[0].committed_offset)
+}
+
+/// How many messages the group's subscription holds, as an operator sees it.
+fn held(rig: &mut Rig) -> Option<u64> {
+    let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Inspect { barrier: false } };
+    rig.input(pulsar::Input::Cluster(lane::Input::Admin(RequestId(1), request)));
+    let Some((_, Outcome::Report(report))) = rig.server.lane.admin_outcomes().last() else {
+        panic!("no report")
+    };
+    report.subscriptions.iter().find(|it| it.name == "kafka:billing").map(|it| it.backlog_messages)
+}
+
+fn join(rig: &mut Rig, caller: &mut Caller) -> (String, i32) {
+    let joined = caller.ask(rig, &kafka::join(GROUP, ""));
+    (joined.member_id.to_string(), joined.generation_id)
+}
+
+#[test]
+fn a_takeover_keeps_the_offsets_the_members_and_the_hold() {
+    let (mut rig, mut caller) = filled();
+    let (id, generation) = join(&mut rig, &mut caller);
+    assert_eq!(caller.ask(&mut rig, &kafka::sync(GROUP, (&id, generation))).assignment, "share");
+    assert_eq!([2, 6].map(|offset| commit(&mut rig, &mut caller, (&id, generation), offset)), [0, 0]);
+    let mut caller = take_over(&mut rig);
+    assert_eq!(held(&mut rig), Some(4));
+    let beat =
+        HeartbeatRequest::default().with_group_id(kafka::text(GROUP).into()).with_member_id(kafka::text(&id));
+    assert_eq!(caller.ask(&mut rig, &beat.with_generation_id(generation)).error_code, 0);
+    assert_eq!(committed(&mut rig, &mut caller), Some(6));
+}
+
+#[test]
+fn an_assignment_is_told_only_once_it_is_saved() {
+    let is_told = with_and_without(Bug::SyncBeforeSaved, || {
+        let (mut rig, mut caller) = begin();
+        let (id, generation) = join(&mut rig, &mut caller);
+        caller.tell(&mut rig, &kafka::sync(GROUP, (&id, generation)));
+        caller.heard::<SyncGroupRequest>(&mut rig).is_some()
+    });
+    assert_eq!(is_told, [false, true]);
+}
+
+#[test]
+fn a_member_that_has_been_replaced_commits_nothing() {
+    let codes = with_and_without(Bug::FormerMemberCommits, || {
+        let (mut rig, mut first) = filled();
+        let (id, generation) = join(&mut rig, &mut first);
+        let mut second = Caller::new(&mut rig);
+        second.tell(&mut rig, &kafka::join(GROUP, ""));
+        let again = first.ask(&mut rig, &kafka::join(GROUP, &id)).generation_id;
+        assert_eq!(second.hear::<JoinGroupRequest>(&mut rig).generation_id, again);
+        first.ask(&mut rig, &kafka::sync(GROUP, (&id, again)));
+        [(id.as_str(), generation), NOBODY].map(|member| commit(&mut rig, &mut first, member, 3))
+    });
+    assert_eq!(codes, [[Code::IllegalGeneration.code(), Code::UnknownMemberId.code()], [0, 0]]);
+}
+
+#[test]
+fn a_commit_that_goes_back_waits_for_its_hold() {
+    let holds = with_and_without(Bug::CommitBeforeHold, || {
+        let (mut rig, mut caller) = filled();
+        commit(&mut rig, &mut caller, NOBODY, 8);
+        rig.tick(None);
+        caller.tell(&mut rig, &kafka::commit(GROUP, NOBODY, TOPIC, 3));
+        while caller.heard::<OffsetCommitRequest>(&mut rig).is_none() {
+            rig.answer_storage(None);
+            rig.flush();
+        }
+        held(&mut rig)
+    });
+    assert_eq!(holds, [Some(7), Some(2)]);
+}
+
+#[test]
+fn a_late_letter_does_not_move_a_hold_past_its_commit() {
+    let holds = with_and_without(Bug::LateFollowCounts, || {
+        let (mut rig, mut caller) = filled();
+        commit(&mut rig, &mut caller, NOBODY, 3);
+        rig.tick(None);
+        let (topic, asker) = (TopicName::parse(TOPIC).unwrap(), (rig.server.lane.id(), 0));
+        rig.server.lane.post_follow(Follow {
+            topic,
+            ordinal: None,
+            group: GROUP.into(),
+            hold: Hold::Exactly(9),
+            serial: Serial::default(),
+            asker,
+        });
+        rig.tick(None);
+        held(&mut rig)
+    });
+    assert_eq!(holds, [Some(7), Some(1)]);
+}
+
+#[test]
+fn offsets_are_told_only_after_a_barrier() {
+    let is_told = with_and_without(Bug::OffsetsWithoutBarrier, || {
+        let (mut rig, mut caller) = begin();
+        committed(&mut rig, &mut caller);
+        caller.tell(&mut rig, &kafka::offsets(GROUP));
+        caller.heard::<OffsetFetchRequest>(&mut rig).is_some()
+    });
+    assert_eq!(is_told, [false, true]);
+}
+
+#[test]
+fn a_commit_on_a_topic_that_does_not_exist_is_refused() {
+    let (mut rig, mut caller) = begin();
+    let answer = caller.ask(&mut rig, &kafka::commit(GROUP, NOBODY, "missing", 0));
+    assert_eq!(answer.topics[0].partitions[0].error_code, Code::UnknownTopicOrPartition.code());
+    assert_eq!(committed(&mut rig, &mut caller), None);
+}

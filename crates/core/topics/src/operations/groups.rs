@@ -1,0 +1,183 @@
+//! Kafka's consumer groups: what their homes store, and the subscriptions that follow their commits.
+//!
+//! Such a subscription delivers nothing. It holds retention back and shows the group's lag, so **it must never be ahead
+//! of the committed offset**. A commit that could leave it ahead first has it moved back, and any other moves it only
+//! once it is durable. A letter that a later one has overtaken moves it no further.
+
+use std::collections::BTreeMap;
+
+use ledger::log::Log;
+use ledger::{GenerationId, LedgerId, Now};
+use probe::Bug;
+use smol_str::SmolStr;
+
+use super::{create, indices};
+use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Serial};
+use crate::api::transactions::Letter;
+use crate::api::{Address, Event, Events};
+use crate::entries::{Indices, Offset};
+use crate::homed_groups::StoredGroup;
+use crate::log::Action;
+use crate::shard::Shard;
+use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::stored::{GroupRecord, Record};
+use crate::subscription::{Cause, Locator, Properties, Search, Seeker, Span, Subscription};
+
+/// The subscription's properties that say which commit it has last followed.
+const OFFSET: &str = "kafka-offset";
+const SERIAL: &str = "kafka-commit";
+
+/// The groups of one home, for as long as one request takes.
+pub struct GroupStore<'a> {
+    shard: &'a mut Shard,
+    ledger: LedgerId,
+    tenure: GenerationId,
+    now: Now,
+}
+
+impl<'a> GroupStore<'a> {
+    pub(crate) fn new(shard: &'a mut Shard, ledger: LedgerId, open: GenerationId, now: Now) -> Self {
+        let tenure = shard.table[ledger].groups.get_or_insert_default().tenure(open);
+        Self { shard, ledger, tenure, now }
+    }
+
+    /// A number that changes whenever the home has been loaded anew, and then rises.
+    pub fn tenure(&self) -> GenerationId {
+        self.tenure
+    }
+
+    /// Each group, under its namespace, a slash and its name. Its latest changes may not be durable yet.
+    pub fn groups(&self) -> &BTreeMap<SmolStr, StoredGroup> {
+        self.shard.table[self.ledger].groups.as_ref().expect("it was made with the store").all()
+    }
+
+    /// Changes a group.
+    pub fn change(&mut self, name: &SmolStr, record: GroupRecord) {
+        self.shard.writer.record(
+            self.ledger,
+            &Record::Group(name.clone(), Box::new(record.clone())),
+            self.now,
+        );
+        self.shard.table[self.ledger].groups.get_or_insert_default().apply(name.clone(), record);
+    }
+
+    /// Whether so much waits for the state ledger that nothing more should.
+    pub fn is_swamped(&self) -> bool {
+        self.shard.is_swamped()
+    }
+
+    /// Sends a letter once every change so far is durable.
+    pub fn post_when_durable(&mut self, letter: Letter) {
+        self.shard.writer.when_durable(Action::Post(Box::new(letter)));
+    }
+
+    /// Has [`Event::Done`] sent once every change so far is durable, and a barrier has passed. If the shard is lost first,
+    /// it is [`Event::Refused`].
+    pub fn confirm(&mut self, address: Address, request_id: u64) {
+        self.shard.writer.when_durable(Action::Emit(address, Event::Done(request_id)));
+    }
+}
+
+/// Whether a subscription follows a group, so that nobody else may use it or move it.
+pub fn is_follower(subscription: &Subscription) -> bool {
+    subscription.name.starts_with(SUBSCRIPTION_PREFIX) && last_followed(subscription).is_some()
+}
+
+/// Takes a home's letter. One that cannot be carried out now is dropped, and comes again.
+pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl Log, impl Events>) {
+    if shard.is_swamped() {
+        return;
+    }
+    let ledger = shard.table.find(&follow.topic);
+    let ordinal = ledger.map(|ledger| shard.table[ledger].ordinal);
+    // A salvage may give a topic another ordinal, but also begins another era.
+    if let (Some(meant), Hold::Exactly(index)) = (follow.ordinal, follow.hold)
+        && ordinal != Some(meant)
+        && Indices::is_of_era(index, cx.log.open_generation())
+    {
+        return answer(shard, &follow, Followed::Gone);
+    }
+    let (Some(ledger), Some(ordinal)) = (ledger, ordinal) else {
+        return answer(shard, &follow, Followed::NoTopic);
+    };
+    let name = format!("{SUBSCRIPTION_PREFIX}{}", follow.group);
+    let topic = &shard.table[ledger];
+    let existing = topic.subscriptions.named(&name);
+    if existing.is_some_and(|it| it.seek.is_under_way()) {
+        return;
+    }
+    if existing.is_some_and(|it| !it.durable || !it.consumers.is_empty()) {
+        return answer(shard, &follow, Followed::Refused);
+    }
+    let (key, last) =
+        (existing.map(|it| SubscriptionKey { ledger, id: it.id }), existing.and_then(last_followed));
+    let is_overtaken =
+        last.is_some_and(|(_, serial)| serial > follow.serial) && !probe::planted(Bug::LateFollowCounts);
+    let index = match (follow.hold, last) {
+        (Hold::Exactly(_) | Hold::Nothing, _) if is_overtaken => None,
+        (Hold::Nothing, _) => {
+            key.into_iter().for_each(|key| create::remove_subscription(shard, key, cx));
+            None
+        }
+        (Hold::AtLeast(index), Some((held, _))) => Some(index.min(held)),
+        (Hold::AtLeast(index) | Hold::Exactly(index), _) => Some(index),
+    };
+    let Some(index) = index.filter(|&index| last != Some((index, follow.serial))) else {
+        return answer(shard, &follow, Followed::Done(ordinal));
+    };
+    let (topic, start) = (&shard.table[ledger], shard.table[ledger].entries.chain.start());
+    if topic.check_room_for_subscription(&name, Demand::New, cx.shared).is_err()
+        || indices::begin(shard, ledger, start, cx).is_err()
+    {
+        return answer(shard, &follow, Followed::Refused);
+    }
+    let key = key.unwrap_or_else(|| create::create_subscription(shard, ledger, &name, true, start, cx));
+    let topic = &mut shard.table[ledger];
+    let (indices, chain) = (topic.entries.indices.as_ref().expect("it has begun"), &topic.entries.chain);
+    // Until the scale is saved, a successor might count otherwise. The subscription holds everything meanwhile.
+    if indices.is_saved() {
+        let locator = Locator::new(index, indices.scale(), chain.start()..chain.stored_end(), indices.end());
+        let search = Search::for_index(locator, None, &topic.entries, Seeker::Group(follow, index));
+        shard.table.subscription(key).0.seek.begin(search);
+        shard.agenda.wake(ledger);
+    }
+}
+
+/// Moves the subscription to the entry that has the `index`, now that it has been found at `offset`.
+pub fn on_found(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    (follow, index): (&Follow, u64),
+    offset: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let (subscription, chain) = shard.table.subscription(key);
+    let (offset, last) = (offset.min(chain.readable_end()).max(chain.start()), last_followed(subscription));
+    subscription.dispatcher.fetcher().window.clear(&mut cx.shared.stats.read_bytes);
+    if offset > subscription.cursor.floor() {
+        subscription.settle(Span::Before(offset), Cause::Acked);
+    } else if offset < subscription.cursor.floor() && last.is_none_or(|(held, _)| index < held) {
+        // Otherwise a limit or an operator has moved it on, and that stands.
+        subscription.rewind(offset);
+        shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
+    }
+    shard.writer.touch(key.ledger, cx.now);
+    let Serial(generation, count) = last.map_or(follow.serial, |(_, serial)| serial.max(follow.serial));
+    let (index, serial) = (index.to_string(), format!("{}:{count}", generation.0));
+    let properties = Properties::new([(OFFSET, index.as_str()), (SERIAL, serial.as_str())].into_iter());
+    create::set_properties(shard, key, properties.expect("two numbers fit"), cx);
+    answer(shard, follow, Followed::Done(shard.table[key.ledger].ordinal));
+}
+
+fn answer(shard: &mut Shard, follow: &Follow, followed: Followed) {
+    let (lane, number) = follow.asker;
+    shard.writer.when_durable(Action::Post(Box::new(Letter::Followed(lane, number, followed))));
+}
+
+/// The index that it holds from, and the highest serial that it has heard of.
+fn last_followed(subscription: &Subscription) -> Option<(u64, Serial)> {
+    let properties = BTreeMap::from_iter(subscription.properties.pairs());
+    let (generation, count) = properties.get(SERIAL)?.split_once(':')?;
+    let serial = Serial(GenerationId(generation.parse().ok()?), count.parse().ok()?);
+    Some((properties.get(OFFSET)?.parse().ok()?, serial))
+}

@@ -1,0 +1,57 @@
+"""What Kafka's admin client does to topics."""
+
+import json
+
+from harness import wait_until
+from librdkafka import KafkaError, KafkaException, confluent_kafka
+from trips import PATIENCE, admin_of, depot, read, send
+
+admin = confluent_kafka.admin
+
+
+def code_of(futures):
+    """That of the one thing which a call has asked for, or None if it has succeeded."""
+    try:
+        next(iter(futures.values())).result(PATIENCE)
+    except KafkaException as error:
+        return error.args[0].code()
+
+
+def a_topic_is_created_changed_and_deleted(folder):
+    with depot(folder, 2) as cluster:
+        client, resource = admin_of(cluster), admin.ConfigResource("topic", "scans")
+
+        def settings():
+            return {name: it.value for name, it in client.describe_configs([resource])[resource].result(PATIENCE).items()}
+
+        def retention():
+            return json.loads(cluster.admin("GET", "persistent/public/default/scans/retention?applied=true")[1])["retentionTimeInMinutes"]
+
+        def partitions():
+            return {name: len(topic.partitions) for name, topic in client.list_topics(timeout=PATIENCE).topics.items()}
+
+        def change(name, value, operation=admin.AlterConfigOpType.SET):
+            entry = admin.ConfigEntry(name, value, incremental_operation=operation)
+            return code_of(client.incremental_alter_configs([admin.ConfigResource("topic", "scans", incremental_configs=[entry])]))
+
+        cluster.must("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": 5, "retentionSizeInMB": -1})
+        new = admin.NewTopic("scans", 3, 3, config={"cleanup.policy": "compact", "segment.bytes": "1000000"})
+        seen = {
+            "a trial": ((code_of(client.create_topics([new], validate_only=True)), partitions()), (None, {})),
+            "the creation": (code_of(client.create_topics([new])), None),
+            "a second one": (code_of(client.create_topics([new])), KafkaError.TOPIC_ALREADY_EXISTS),
+            "a compacted topic keeps all": ((settings()["cleanup.policy"], retention()), ("compact", -1)),
+            "a setting without an equal": (change("message.timestamp.type", "LogAppendTime"), KafkaError.INVALID_CONFIG),
+            "the default policy": ((change("cleanup.policy", None, admin.AlterConfigOpType.DELETE), settings()["retention.ms"]), (None, "300000")),
+            "its own retention": ((change("retention.ms", "90000"), settings()["retention.ms"], retention()), (None, "90000", 2)),
+            "fewer partitions": (code_of(client.create_partitions([admin.NewPartitions("scans", 2)])), KafkaError.INVALID_PARTITIONS),
+            "more": ((code_of(client.create_partitions([admin.NewPartitions("scans", 5)])), partitions()), (None, {"scans": 5})),
+            "the last of them": ((send(cluster, "scans", [{"value": "scan", "partition": 4}]), len(read(cluster, "scans", partitions=5))), ([0], 1)),
+            "the deletion": ((code_of(client.delete_topics(["scans"])), wait_until(lambda: not partitions(), PATIENCE)), (None, True)),
+            "a second deletion": (code_of(client.delete_topics(["scans"])), KafkaError.UNKNOWN_TOPIC_OR_PART),
+        }
+        wrong = {name: pair for name, pair in seen.items() if pair[0] != pair[1]}
+        return not wrong, str(wrong or f"all {len(seen)} steps are right")
+
+
+ALL = (a_topic_is_created_changed_and_deleted,)
