@@ -297,3 +297,7 @@ At `dbfafe4d`, 64 cuts and a rebuild of etcd lost and doubled none of 6.05 milli
 
 One of eight Go services that billed from a feed stood still halfway, and a fresh consumer then got the rest. That is not traced.
 We could not repeat it: 28 such services billed every scan through six minutes in which all servers were killed again and again, in the longer run without their connections being closed.
+
+## The third run: segments that are kept
+
+**The question.** Does a power cut lose a receipted message now that [a journal segment becomes a chunk](written-once.md) by an allocation, a sync and a rename? A killed process cannot tell, since it leaves its page cache behind.

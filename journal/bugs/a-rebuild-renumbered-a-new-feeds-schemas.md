@@ -7,3 +7,7 @@
 **Fix.** The three steps of a declaration wait for the copies before any owner hears of them.
 
 **Test.** The case `feeds/declaration-waits-for-the-copies`. The simulator's runs with schemas model the same wait.
+
+## In a cluster that is being founded
+
+A later seed declared a feed before any storage node had joined. A cluster without nodes counts everything as saved, so the declaration went on, a consumer made the feed's partition, and etcd was lost before the first copy. The feed then delivered messages under versions that the rebuilt catalogue lacked. A declaration now also waits until the cluster has an ack quorum of nodes. The case is `feeds/declaration-waits-for-the-first-nodes`.

@@ -75,6 +75,12 @@ pub fn is_keeper(roll: &Roll, me: &str) -> bool {
     roll.nodes.iter().filter(goes_first).count() <= 2 * roll.ack_quorum
 }
 
+/// Whether the cluster has Qa disks for the catalogue. Until then [`saved_up_to`] vouches for too few, so an owner must not
+/// be told anything that a lost store would make wrong.
+pub fn has_enough_keepers(nodes: &BTreeMap<NodeName, StorageRecord>, replication: Replication) -> bool {
+    nodes.values().filter(|node| counts(node)).count() >= replication.ack_quorum()
+}
+
 /// The revision up to which Qa disks have the catalogue, in two racks if the cluster is to outlive one. A cluster with
 /// fewer nodes stores no message, and waits only for those that it has.
 pub fn saved_up_to(

@@ -162,7 +162,7 @@ async fn carry_out_and_save(
 ) -> Result<Reply, Failure> {
     let awaits_copies = call.awaits_copies();
     let reply = carry_out(store, topic, call).await?;
-    if awaits_copies && timeout(patience, store.saved()).await.is_err() {
+    if awaits_copies && timeout(patience, store.saved_by_a_quorum()).await.is_err() {
         return Err(
             Kind::Unavailable.because("too few storage nodes have saved the feed; repeat this once they run")
         );

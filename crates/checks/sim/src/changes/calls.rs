@@ -144,7 +144,10 @@ impl World {
             Step::AwaitCopies(number, ..) if !self.changes.tasks.contains_key(&number) => {}
             Step::AwaitCopies(number, author, revision, fill) => {
                 let saved = at_once(copy::saved(&self.metadata.store, self.scenario.settings.replication));
-                if saved >= revision && is_in_touch(&self.env, author) {
+                let nodes = at_once(metadata_core::cluster::storage_nodes(&self.metadata.store));
+                let is_founded =
+                    ledger::catalogue_copy::has_enough_keepers(&nodes, self.scenario.settings.replication);
+                if saved >= revision && is_founded && is_in_touch(&self.env, author) {
                     return self.answer(Duration::ZERO, number, author, fill);
                 }
                 self.env

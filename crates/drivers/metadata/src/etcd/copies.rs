@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
-use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
+use ledger::catalogue_copy::{Saved, Version, Write, has_enough_keepers, saved_up_to};
 use ledger::{NodeName, Revision, StorageRecord};
 use metadata_core::catalogue::mirror::EverSaved;
 use tokio::sync::watch;
@@ -19,8 +19,14 @@ use crate::{Error, Record, copy, key};
 /// How far the storage nodes have saved the catalogue.
 #[derive(Clone)]
 pub struct Copies {
-    saved: watch::Receiver<Option<Revision>>,
+    saved: watch::Receiver<Option<Progress>>,
     ever_saved: Arc<Mutex<EverSaved>>,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    revision: Revision,
+    has_enough_keepers: bool,
 }
 
 /// Each part is `None` until its watch has begun.
@@ -37,7 +43,8 @@ impl Copies {
 
     /// Follows the store from now on.
     pub fn follow(client: &Client) -> Self {
-        let (sender, receiver) = watch::channel((!client.is_copied()).then_some(Revision(u64::MAX)));
+        let all = Progress { revision: Revision(u64::MAX), has_enough_keepers: true };
+        let (sender, receiver) = watch::channel((!client.is_copied()).then_some(all));
         let (known, replication) = (Arc::new(Mutex::new(Known::default())), client.settings().replication);
         let ever_saved = Arc::<Mutex<EverSaved>>::default();
         for prefix in [key::STORAGE, key::CATALOGUE_SAVED].into_iter().filter(|_| client.is_copied()) {
@@ -51,7 +58,10 @@ impl Copies {
                 if let Known { nodes: Some(nodes), saved: Some(saved) } = &*known {
                     let saved = saved_up_to(nodes, saved, replication);
                     ever_saved.lock().expect("a panic ends the process").note(saved);
-                    sender.send_replace(Some(saved));
+                    sender.send_replace(Some(Progress {
+                        revision: saved,
+                        has_enough_keepers: has_enough_keepers(nodes, replication),
+                    }));
                 }
                 Ok(())
             });
@@ -66,7 +76,16 @@ impl Copies {
 
     /// Returns once the write at this revision would outlive etcd.
     pub async fn cover(&self, revision: Revision) {
-        if self.saved.clone().wait_for(|saved| *saved >= Some(revision)).await.is_err() {
+        self.wait_until(|saved| saved.revision >= revision).await
+    }
+
+    /// The same, but a cluster that is still being founded must first have as many nodes as a message needs.
+    pub async fn cover_by_a_quorum(&self, revision: Revision) {
+        self.wait_until(|saved| saved.has_enough_keepers && saved.revision >= revision).await
+    }
+
+    async fn wait_until(&self, is_enough: impl Fn(Progress) -> bool) {
+        if self.saved.clone().wait_for(|saved| saved.is_some_and(&is_enough)).await.is_err() {
             // The watches have met a fatal error, which is ending the process.
             std::future::pending().await
         }

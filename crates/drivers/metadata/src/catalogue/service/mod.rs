@@ -166,6 +166,11 @@ impl Share {
         self.service.copies.cover(Revision(self.rests_on.load(Ordering::Relaxed))).await;
     }
 
+    /// The same, for what an owner is to store. It also waits for a new cluster's first storage nodes.
+    pub async fn saved_by_a_quorum(&self) {
+        self.service.copies.cover_by_a_quorum(Revision(self.rests_on.load(Ordering::Relaxed))).await;
+    }
+
     /// A schema from this broker's mirror, for another broker that lacks it.
     pub fn mirrored_schema(
         &self,
