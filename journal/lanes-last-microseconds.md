@@ -96,3 +96,25 @@ One round of the yardstick in the same hour met a host that withheld 135 s of th
 
 The second round missed every goal, and we do not know why: from 80,000 a second on, each rung cost up to 10 µs more than in the first. On another machine the floor had held 335,000, of which 192,000 would be 0.57.
 With data in memory, in one round of 4 s steps, the floor held 316,000 and Ledgerline 186,000. That is 0.59, where the goal is 0.8; the generator was late from 160,000 on.
+
+## Behind gateways, and a stale profile
+
+With 48 producers' sockets a lane's own code is half of its time. A profile by source line at `75643cee` had no line over 0.9%, and three that missed the cache although their batch had been prefetched:
+
+- A request's route. A lane sees only some of a connection's ids, so they collided and went to a tree, and the slot itself was not prefetched. An id now has four adjacent slots, which are asked for as the request is read.
+- A busy topic's producer names, of which only four were outside a tree. Now 256 are, and the id gives the place.
+- Two fields of the topic that a send tests.
+
+Four builds of one commit ran in random order on an idle EPYC, three times, with the yardstick's layout and 3,750 topics. The figures are the brokers' µs in user mode for each message.
+
+| Build | 9,675 sockets, 100,000 a second | 48 sockets, 300,000 a second | All servers, 48 sockets |
+|---|---|---|---|
+| Before, with the profile of 0.1.0 | 11.9, 9.7, 11.4 | 8.5, 8.5, 8.3 | 19.7, 19.9, 19.7 |
+| **The three changes** | 11.8, 9.3, 10.9 | 7.9, 7.9, 7.8 | 19.3, 18.8, 18.8 |
+| Also the busy functions linked side by side | 11.5, 13.2, 11.8 | 7.6, 9.1, 8.8 | 19.5, 20.1, 19.9 |
+| Also **a fresh profile** | 9.0, 8.2, 8.7 | 7.0, 6.7, 6.8 | 18.7, 18.1, 18.5 |
+
+The changes gain 0.6 µs behind gateways, and nothing that these runs can show on many sockets. A fresh profile gains 1.1 and about 2. So a stale profile explains much of the rise since `41935382`, though we did not bisect it.
+The busy code lay on 434 pages, at a density of 11%, which suggested the linker's `keep-text-section-prefix`. It showed no gain and was taken out; the fresh profile was timed only with it.
+
+**Not built:** splitting a topic's 22 lines and a subscription's 15 into hot and cold parts. All prefetching together is 3.3% of a lane's time, so halving the lines could gain about 0.3 µs. What is left is spread over some eighty files, and a message visits its shard six times.

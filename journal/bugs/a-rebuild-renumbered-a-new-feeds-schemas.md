@@ -10,4 +10,4 @@
 
 ## In a cluster that is being founded
 
-A later seed declared a feed before any storage node had joined. A cluster without nodes counts everything as saved, so the declaration went on, a consumer made the feed's partition, and etcd was lost before the first copy. The feed then delivered messages under versions that the rebuilt catalogue lacked. A declaration now also waits until the cluster has an ack quorum of nodes. The case is `feeds/declaration-waits-for-the-first-nodes`.
+A later seed declared a feed before any storage node had become a member. A real broker waits for the first nodes to register, so that takes a few milliseconds there. A cluster without nodes counts everything as saved, so the declaration went on, a consumer made the feed's partition, and etcd was lost before the first copy. The feed then delivered messages under versions that the rebuilt catalogue lacked. A declaration now also waits until the cluster has an ack quorum of nodes. The test is `before_any_storage_node_is_a_member_nothing_is_saved_by_a_quorum`.

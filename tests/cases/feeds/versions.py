@@ -177,22 +177,7 @@ def declaration_waits_for_the_copies(folder):
         return bool(wait_until(lambda: cluster.admin("PUT", ROUTE)[0] == 204, 60)), "it has waited, and is repeated"
 
 
-def declaration_waits_for_the_first_nodes(folder):
-    """No storage node has joined yet, so nothing would outlive etcd."""
-    with small_cluster(folder, "broker:wait_seconds=2") as cluster:
-        cluster.up("meta")
-        cluster.start("broker")
-        require(wait_until(lambda: cluster.admin("PUT", "tenants/freight", {})[0] in (204, 409), 60), "the broker does not answer")
-        cluster.must("PUT", "namespaces/freight/eu")
-        cluster.admin("PUT", ROUTE)
-        if cluster.must("GET", "feeds/freight/eu"):
-            return False, "the feed is listed, although no node has saved its reservation"
-        cluster.up("storage")
-        return bool(wait_until(lambda: cluster.admin("PUT", ROUTE)[0] == 204, 60)), "it has waited, and is repeated"
-
-
 CASES = [
-    declaration_waits_for_the_first_nodes,
     declaration_waits_for_the_copies,
     deleted_schema_without_etcd,
     deleted_feeds_schema_without_etcd,

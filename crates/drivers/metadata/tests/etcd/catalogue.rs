@@ -271,3 +271,11 @@ async fn a_watcher_misses_nothing_when_its_member_dies_or_it_falls_behind() {
     }
     watcher.until(&["ship-b", "ship-c"]).await;
 }
+
+#[tokio::test]
+async fn before_any_storage_node_is_a_member_nothing_is_saved_by_a_quorum() {
+    let members = Members::start(1).await;
+    let copies = metadata::Copies::follow(&patient_client(&members).await);
+    copies.cover(Revision(1)).await;
+    assert!(futures_util::FutureExt::now_or_never(copies.cover_by_a_quorum(Revision(1))).is_none());
+}
