@@ -6,16 +6,20 @@ prints how long the stalls were.
 
 import json
 import os
+import select
 import signal
 import time
 
+import wire
 from harness import CONTROL, by_name, http, require, wait_until
-from machines import BROKERS, CLIENT, GATEWAY, Site
+from machines import BRIDGE, BROKERS, CLIENT, GATEWAY, Site
 from trucks import Truck
 
 SECONDS = 300
 STALL_SECONDS_MAX = 20
 IDLE_SECONDS = 2
+# A broker of forty has about a third of these.
+CROWD = 10_000
 RELAYING = "gateway:kernel=false"
 # A gateway that could not use the kernel would otherwise pass as a relay.
 FORWARDING = "gateway:kernel=true"
@@ -130,6 +134,26 @@ def standby_gateway(folder):
         return judge(site, {"clients": clients})
 
 
+def idle_crowd(folder):
+    """Thousands of connections say nothing after their handshake. Those of the lost broker must all be reset, and no other."""
+    with Site(folder, FORWARDING, "broker:keep_alive_seconds=600", is_secured=False) as site:
+        site.up()
+        site.clients(["Go"])
+        require(wait_until(lambda: site.metric("gateway_brokers", "gateway") == len(BROKERS), 60), "the gateway lacks a broker")
+        crowd, poll = [wire.Connection(site.nodes["gateway-0"]["ports"][0], source=BRIDGE, host=GATEWAY) for _ in range(CROWD)], select.poll()
+        for connection in crowd:
+            poll.register(connection.socket, select.POLLRDHUP)
+        theirs = site.machine("broker-0").shell(f"ss -Htn state established dst {GATEWAY} sport le :7001").count("\n")
+        began = time.monotonic()
+        lose_power(site)
+        wait_until(lambda: len(poll.poll(0)) >= CROWD // len(BROKERS) - 10, STALL_SECONDS_MAX, 0.02)
+        seconds = time.monotonic() - began
+        time.sleep(2)
+        reset = len(poll.poll(0))
+        # Go's client has a few of them.
+        return theirs - 10 <= reset <= theirs, f"{reset} of {CROWD} connections were reset after {seconds:.1f} s, and the broker had {theirs}"
+
+
 def devices_and_http(folder):
     """Idle devices leave a silent broker, and HTTP's lookups name the gateway. The gateway chooses the kernel by itself."""
     with Site(folder, is_secured=False, **{"mqtt-port": 1883}) as site:
@@ -161,5 +185,5 @@ def behind_a_firewall(folder):
 
 CASES = by_name(
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
-    standby_gateway, devices_and_http, behind_a_firewall,
+    standby_gateway, idle_crowd, devices_and_http, behind_a_firewall,
 )

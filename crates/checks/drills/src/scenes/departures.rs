@@ -1,11 +1,11 @@
-//! A broker goes away under Java's, Go's and Python's clients, which have default settings and no proxy.
+//! Brokers go away under clients that have no proxy, and connect directly or through a gateway.
 
 use anyhow::Result;
 use ledgerline::manifest::Role;
 
 use super::brokers::fullest;
 use crate::cluster::Cluster;
-use crate::limits::with_basics;
+use crate::limits::{stall, with_basics};
 use crate::load::{Load, Traffic};
 use crate::score::Figure;
 use crate::stage::Stage;
@@ -59,4 +59,30 @@ pub fn behind_a_gateway(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     load.await_event(7.0);
     let figures = clients.stalls(2.0)?;
     Ok(with_basics(&mut cluster, &load.finish()?, &traffic, figures))
+}
+
+/// A zone's brokers, storage nodes and member of etcd freeze together, and wake after 15 s with all that they then believed.
+pub fn zone_cut_off(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const AWAY: u64 = 15;
+    let mut cluster = Cluster::lay_out_with(stage, 6, 6, "--gateways 1 --racks 3")?;
+    cluster.start_all_but(&[])?;
+    let traffic = Traffic::lasting(stage, AWAY + 10);
+    let load = Load::start(stage, &cluster, &traffic)?;
+    let in_zone = |role| cluster.names(role).into_iter().skip(1).step_by(3);
+    let zone = Vec::from_iter([Role::Meta, Role::Storage, Role::Broker].into_iter().flat_map(in_zone));
+    load.await_event(0.0);
+    zone.iter().try_for_each(|name| cluster.freeze(name).map(drop))?;
+    load.await_event(AWAY as f64);
+    zone.iter().try_for_each(|name| cluster.thaw(name))?;
+    let report = load.finish()?;
+    let quiet = report.publish_p99_ms(traffic.quiet());
+    let others = |name, seconds| {
+        Figure::near_quiet(name, report.undisturbed_p99_ms(traffic.after(seconds)), quiet, 2.0)
+    };
+    let figures = [
+        stall(&report, 2.0),
+        others("others' p99 after the first second, ms", 1..AWAY),
+        others("and in the 10 s after the heal, ms", AWAY..AWAY + 10),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }

@@ -36,6 +36,8 @@ pub enum Scene {
     CleanStop,
     /// A broker falls silent under those clients, which come through a gateway
     SilentBehindGateway,
+    /// A zone is cut off for 15 s, and returns
+    ZoneCutOff,
     /// All brokers are overloaded, and one runs only a fifth of the time
     StarvedInAnOverload,
     /// A broker freezes for 20 s
@@ -135,6 +137,7 @@ impl Scene {
             Self::InheritanceWithoutSlack => heirs::inherit(stage, 90_000, 3.0),
             Self::CleanStop => departures::clean_stop(stage),
             Self::SilentBehindGateway => departures::behind_a_gateway(stage),
+            Self::ZoneCutOff => departures::zone_cut_off(stage),
             Self::StarvedInAnOverload => heirs::starved_in_an_overload(stage),
             Self::BrokerFreeze => brokers::freeze(stage),
             Self::SilentBroker => silence::broker(stage, false),
