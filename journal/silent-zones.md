@@ -18,8 +18,9 @@ So [the earlier stalls of 6 and 20 s](door.md) did not return once the nodes had
 - **A slow answer from etcd excuses only an owner that may still wait for one.** It used to excuse any that had rolled within six times as long, up to 9 s after an election. We found that by reading, and only a unit test shows it.
 - **A call that times out moves on to a member that answers.** The next in the list was the silent leader half of the time, which cost another 0.75 s. That was not measured by itself.
 
+- **Calls end as soon as another has found their member silent.** In a later trace, a broker's claims left just before its watch gave the member up, and waited out their own 0.75 s. A unit test shows the change, and its gain was not measured.
+
 ## What is left
 
 - Two seconds break the gate, 10 and 14 s after the silence. The links are given up at the first. At the second, by reading, every shard with a seat there rolls at once. Spreading those rolls was not tried.
-- Claims that are on their way to a member still wait out their timeout after another call has given that member up, probably for 0.7 s.
 - A machine that is starved can still have a storm of takeovers. That was not drilled again.

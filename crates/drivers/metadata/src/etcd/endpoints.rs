@@ -42,6 +42,8 @@ pub struct Endpoints {
     timeout: Duration,
     /// How often this client has moved on. The member in use is this number modulo the number of members.
     attempt: watch::Sender<usize>,
+    /// The last attempt whose member was given up for its silence. The calls that still wait for that one wait in vain.
+    silent_attempt: watch::Sender<Option<usize>>,
     failures_in_a_row: AtomicU32,
     /// How many times the timeout is doubled, while answers are slow.
     doublings: AtomicU32,
@@ -100,6 +102,7 @@ impl Endpoints {
             runtime: Handle::current(),
             timeout: TIMEOUT,
             attempt,
+            silent_attempt: watch::Sender::new(None),
             failures_in_a_row: 0.into(),
             doublings: 0.into(),
             heard_at: Mutex::default(),
@@ -197,9 +200,14 @@ impl Endpoints {
         let doublings = rounds.max(self.doublings.load(Ordering::Relaxed)).min(DOUBLINGS_MAX);
         let timeout = if size == Size::Bulky { BULKY_TIMEOUT } else { self.timeout * (1 << doublings) };
         let member = self.member(attempt).await;
+        let mut silent_attempt = self.silent_attempt.subscribe();
         let answer = tokio::select! {
+            biased;
             answer = tokio::time::timeout(timeout, call(member)) => answer,
             () = self.given_up(attempt), if size == Size::Bulky => {
+                return Err(Error::Unknown("its member has stopped answering".into()));
+            }
+            _ = silent_attempt.wait_for(|silent| *silent == Some(attempt)) => {
                 return Err(Error::Unknown("its member has stopped answering".into()));
             }
         };
@@ -226,13 +234,35 @@ impl Endpoints {
         tracing::debug!(member = attempt % self.len(), reason, "an etcd call failed");
         let has_choice = has_timed_out && self.len() > 2 && self.attempt() == attempt;
         let distance = if has_choice { Box::pin(self.distance_to_a_live_member(attempt)).await } else { 1 };
-        if self.attempt() == attempt {
+        let is_first = self.attempt() == attempt;
+        if is_first {
             self.failures_in_a_row.fetch_add(1, Ordering::Relaxed);
         }
         self.move_on(attempt, distance);
+        // With only one member, the calls would come straight back to it.
+        if is_first && has_timed_out && self.len() > 1 {
+            self.silent_attempt.send_replace(Some(attempt));
+        }
         if rounds > 0 {
             tokio::time::sleep(PAUSE).await;
         }
         Err(Error::Unknown(reason))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_does_not_wait_for_a_member_that_another_has_found_silent() {
+        let endpoints =
+            Endpoints::new(&["http://127.0.0.1:1".into(), "http://127.0.0.1:2".into()]).await.unwrap();
+        let unanswered = async |after| {
+            tokio::time::sleep(after).await;
+            endpoints.call(|_| std::future::pending::<Result<(), _>>()).await.unwrap_err().to_string()
+        };
+        let (first, later) = tokio::join!(unanswered(Duration::ZERO), unanswered(TIMEOUT / 2));
+        assert!(first.contains("timed out") && later.contains("stopped answering"), "{first}; {later}");
     }
 }
