@@ -5,8 +5,10 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use control::gateway::{Gateway, Plan};
+use control::gateway::{CHECK_EVERY, Gateway, Plan};
 use ledger::Incarnation;
+use metadata::Client;
+use metadata::kv::{Store, Txn};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
@@ -62,6 +64,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     // The watch cannot wait, and this loop takes all that it has sent whenever it has followed a plan.
     let (watched, mut changes) = mpsc::unbounded_channel();
     client.watch(move |batch| drop(watched.send(batch)));
+    tokio::spawn(probe(client.clone()));
     let (mut checks, mut outcomes) = Checks::new();
     let (mut gateway, clock) = (Gateway::new(config.entrances(), config.lane_ports()?), Clock::start());
     let mut figures = Figures { uses_kernel: kernel.is_some(), ..Figures::default() };
@@ -91,6 +94,14 @@ async fn serve(config: &Config) -> Result<(), Error> {
         let (brokers, lanes_without_port) = (gateway.well_brokers(), gateway.lanes_without_port());
         figures = Figures { has_plan: true, brokers, lanes_without_port, relayed: relays.count(), ..figures };
         overview.show(figures);
+    }
+}
+
+/// A zone takes a member of etcd along. Only an unanswered call moves the watch to another, and its own are too seldom.
+async fn probe(client: Client) {
+    loop {
+        tokio::time::sleep(CHECK_EVERY).await;
+        client.transact(Txn::default()).await.ok();
     }
 }
 
