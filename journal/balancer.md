@@ -63,4 +63,4 @@ The earlier lesson still holds, so relief comes only while at least half of the 
 | Publish each lane's delay, and compare them | Not built. It needs a new record, and under load delays differ widely by chance. What a saturated lane carries is steadier. |
 | **A rule of its own, beside the evening** | Chosen. |
 
-A model of that cluster, in the unit tests, leaves the starved broker with 7 of 24 shards after 10 s, and then moves nothing. The simulator's drill `OverworkedBroker` demands that such a broker loses shards and gains none, and catches the old rule as the planted bug `FeedTheStarved`. The drill `starved-in-an-overload` does the same with real processes.
+A model of that cluster, in the unit tests, leaves the starved broker with 7 of 24 shards after 10 s, and then moves nothing. The simulator's drill `OverworkedBroker` demands that such a broker loses shards and gains none, and catches the old rule as the planted bug `FeedTheStarved`. The drill `starved-in-an-overload` has real processes, but its one run, on a busy machine, showed no gain of this rule alone: the broker stood aside 0.3 s before the balancer relieved it. The rule has not run at full size.

@@ -8,7 +8,7 @@ When a broker's machine dies silently, its shards move in 0.8 s, but default cli
 
 HAProxy before the doors did the first, with two more hops in user space. The aim was 2 s, for at most a fifth more CPU than a direct connection.
 
-**The limit.** A message is about three packets at a broker when each producer has a socket. A kernel forwards a packet in one or two microseconds, and a relay pays two system calls, two passes through TCP and a wake-up for it. No client can be freed before the takeover, which is 0.7 s of silence and a few round trips.
+**The limit.** When each producer has a socket, a message is three packets or more at a broker. A kernel forwards a packet in a few microseconds, and a relay pays two system calls, two passes through TCP and a wake-up for it. No client can be freed before the takeover, which is 0.7 s of silence and a few round trips.
 
 ## The options
 
@@ -16,16 +16,18 @@ All were built. Three brokers of two lanes, the gateway or proxy, and the client
 
 The CPU is for one message, with three deliveries, through 2,400 producers' sockets. A packet's way through another namespace's kernel counts for the process that sent it, so the figure sums brokers, storage nodes, what stands between, and the clients.
 
-| Route | Publishers, s | Idle consumers, s | CPU, µs | More than direct, µs |
+| Route | Publishers, s | Idle consumers, s | CPU in three runs, µs | More than direct, µs |
 |---|--:|--:|--:|--:|
-| Direct | over 64 | over 84 | 183, of which the brokers 86 and storage 43 | |
-| HAProxy before the doors | 1.2 | 1.3 | 332 | 149 |
-| HAProxy with `splice`, and a port for each lane | 1.4 | 1.4 | 300 | 117 |
-| The gateway, relaying by itself | 1.2 | 1.1 | 249 | 65 |
-| **The gateway, with the kernel forwarding** | 1.3 | 1.3 | 204 | **21** |
-| One checked name for lookups, and a neighbour that takes the address over | 1.3 | 1.3 | 169 | none |
+| Direct | over 64 | over 84 | 120, 104, 119 | |
+| HAProxy before the doors | 1.2 | 1.3 | 286, 251, 304 | 147 to 185 |
+| HAProxy with `splice`, and a port for each lane | 1.4 | 1.4 | 252, 213, 244 | 109 to 132 |
+| The gateway, relaying by itself | 1.2 | 1.1 | 206, 187, 204 | 83 to 86 |
+| **The gateway, with the kernel forwarding** | 1.3 | 1.3 | 144, 126, 143 | **22 to 24** |
+| One checked name for lookups, and a neighbour that takes the address over | 1.3 | 1.3 | | none |
 
-These are single runs of a debug build at 15,000 messages a second, on a machine with three times more work than cores. The last row shows the noise, which is about 15 µs. The scripts are `tests/cases/gateway/rivals.py`, in the commit that added the gateway.
+The CPU is that of a release build at 30,000 messages a second, on a quiet EPYC. Of the direct 120 µs, the brokers took 54, storage 26 and the clients 40. The stalls are single runs of a debug build on a machine with three times more work than cores, and so is the last row's CPU, which could not be told from the direct one's. The scripts are `tests/cases/gateway/rivals.py` at `cd3c3997`.
+
+**The aim of a fifth is only just met, and only by some counts.** The kernel's 23 µs are a fifth of all the direct CPU, 29% of the servers', and 43% of the brokers'. A profile puts 7 of them in the bridge that stands for a switch, which each packet now crosses twice. The gateway's own 16 are a fifth of the servers': 6 for finding the route, 6 for tracking and translating, and 4 for passing the packet on. A real machine adds its network card's driver. A flowtable of nftables would skip the first two parts, but our kernel has none to try it with.
 
 **Splicing gains nothing.** It spares the copy, which is nothing for 256 bytes, and still passes through TCP twice and wakes a thread. It was dearer than our plain relay.
 
@@ -54,5 +56,7 @@ These are single runs of a debug build at 15,000 messages a second, on a machine
 ## What is left
 
 The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. When a standby gateway took the address over, active clients stalled for 3.4 s, until the brokers had given the dead gateway up and let go of its Exclusive consumers. The standby does not know the idle ones, which wait for their ping. The console does not show gateways.
+
+In the case `idle-crowd`, a lost broker's 3,334 silent connections were reset after 1.3 s, and none of the other 6,666.
 
 **Tests.** `control/src/gateway/tests.rs`, and the cases of the family `gateway`.

@@ -20,16 +20,18 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 |---|---|---|
 | A silent rack and a pause of all disks cost one stall of 0.5 s | [One of 0.43 s](node-health.md) | On a busy machine the drill `silent-rack` missed its limits on p99, with 480 ms at the rack's return. Run it, `storage-restarts`, `silent-zones` and `packet-loss` on a quiet one. |
 | A storage node's death costs 25 ms | 17 to 21 ms | |
-| A clean stop costs default Java 0.5 s | [0.8 s](turns-at-a-clean-stop.md), and 1.8 to 2.6 s at the balancer's moves | Give those moves turns too. Successors no longer ration a stop's claims, and no drill has run since. |
-| A cut-off door costs 4 s | 3.0 to 3.6 s for Java and Python, and up to 25 s for Go | |
-| Inheriting 10,000 topics costs 1 s, or 3 s without slack | [1.5 to 1.7 s, and 3 to 9 s](overload.md) | Make loading and attaching cheaper. Weighing the sockets gained nothing. |
-| Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. A returned zone's 6 MB/s is not traced. |
-| One slow disk makes repair 1.3 times as long | About twice, on five nodes | |
+| A clean stop costs default Java 0.5 s | [0.38 to 0.51 s](turns-at-a-clean-stop.md), and 0.47 s at the balancer's moves, with 0.2 s between messages and no other load | Run the drill `clean-stop`, which adds load, on a quiet machine. |
+| A cut-off zone's topics are back in 2 s | 2.6 s on a busy machine, before [calls left a silent member of etcd together](silent-zones.md) | Run `zone-cut-off` on a quiet machine. A broker that talks to the lost member needs a second to notice. |
+| A cut-off door costs 4 s | 3.0 to 3.6 s for Java and Python, and up to 25 s for Go | It has cases, but no drill. A shut door also fails the `subscribe` of Java's consumers with `AUTO_CONSUME`, which ask one address for the schema once; it could answer that before it hangs up. |
+| Inheriting 10,000 topics costs 1 s, or 3 s without slack | [1.5 to 1.7 s, and 3 to 9 s](overload.md) | Make loading, lookups and attaches a third cheaper; their profile is flat. Weighing the sockets gained nothing. |
+| Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. Data of a few hours now has more sources, by calculation. Data of under an hour still has four. |
+| A returned zone refills at 30 MB/s a node | [36 on one machine](repair.md#a-zone-that-returns-empty), and 6 at full size | Repeat it at full size. |
+| One slow disk makes repair 1.3 times as long | About twice on five nodes, and within the noise on twelve | Run `repair-beside-slow-disk` on a quiet machine. |
 | Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md) | A gateway's own silent death costs its clients a minute, or 3.4 s with a standby that takes its address over. Tell the standby of the connections, so that it can call the idle ones back. |
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
-[At full size](where-the-time-goes.md) the tail matters most: the balancer gives starved brokers more shards. One topic's backlog [is now read ahead](reading-ahead.md), which has not been timed at that size.
+[At full size](where-the-time-goes.md) the tail matters most. [The balancer now relieves starved brokers](balancer.md#it-gave-starved-brokers-more), and one topic's backlog [is now read ahead](reading-ahead.md). Neither has been timed at that size.
 
 ## The fleet
 

@@ -54,3 +54,5 @@ So we weighed each backlogged socket by how many reads in a row had left bytes i
 The weights change less than the runs differ. The count of reads is a poor measure of a socket's delay, because every socket that is behind soon reaches the largest weight. The third variant also lowered throughput, probably by its small reads. It was taken out.
 
 **What stands in the way of 1 s with capacity to spare** is work, not order. In one trace at 50,000 a second, the survivor's thread was nearly always busy. It had loaded 10,000 topics after 0.85 s, and then needed until 2.1 s for 56,000 lookups and attaches and the 100,000 publishes that had fallen due meanwhile. Its profile is flat. An attach cannot pass the publishes before it on its own socket, so putting attaches first means either making loading and attaching cheaper, or leaving established topics' sockets unread for a second.
+
+A second profile, of the takeover alone, agreed. Loading the topics was 7% of the thread's samples, the lookups about as much, and the attaches 14%, with no function of ours above 3%. That is about 0.7 s of work, on a thread that has 45% of its time to spare, which gives the 1.6 s. So 1 s needs that work to be a third cheaper throughout. The drills `inheritance` and `inheritance-without-slack` hold the two aims, and miss them.

@@ -145,6 +145,14 @@ Repair lasts as long as its busiest source needs, and a shuffle makes some node 
 
 So 3 TB would in fact have taken 47 minutes, and now take the 29 that the receiving rack allows. We had guessed 430 s for ten hours, and it is 648. A cluster without racks, or with one that is much larger than the others, still shuffles, since a node's neighbours there are in its own rack.
 
+## A zone that returns empty
+
+At full size a returned zone's nodes took 6 MB/s each. One machine showed the same, 7.8, while the nodes were starved of CPU. With cores of their own, the four empty nodes of a cluster of twelve took 853 MB in under 6 s, which is 36 MB/s each, in one run. Each ran at its limit while it had work. Two had little to do for the first 2 s, while etcd spent up to 2.7 cores on the plans for 2,000 small generations.
+
+So we found no limit in repair's own pace. The run at full size had nodes of one core, in a cluster whose lanes were stalling for seconds, and it was made before targets got work as they finished it. It must be repeated. The drill is `zone-returns-empty`.
+
+The drill `repair-beside-slow-disk` loses one node of twelve, with repair and the slow disk both slowed eightfold. In one run on a busy machine it took 10 s beside the slow disk and 15 s without, so there the disk's effect was less than the noise.
+
 ## Wrong guesses
 
 - "The first present holder plans." A node that has just been forgotten is still present until its lease ends, so a third of its generations

@@ -39,4 +39,13 @@ But the notice is only a guess at what an ack proves. So at level 2 the owner wr
 
 To let a successor claim only by invitation would need no shared turns at all. We kept the timer, because a shard whose owner is stuck must still move.
 
+These are Java's longest silences in seconds, with 48 topics for each of the three clients, on cores of their own, for two brokers in turn. They include up to 0.2 s between messages. The first row is a release build, and the second a debug build.
+
+| | The broker stops | It returns, and the balancer moves 40 shards back |
+|---|---|---|
+| With turns at a stop alone | 0.82, 0.85 | 2.60, 2.50 |
+| With turns for both, and invitations | 0.38, 0.51 | 0.47, 0.47 |
+
+Go stalled for 0.3 to 0.4 s and Python for 0.2 s in both. The drill is `clean-stop`.
+
 **Test.** `a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner`. The other tests of `fuzz/src/moves.rs` cover the plan's turns and the invitations.

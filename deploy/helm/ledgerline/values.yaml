@@ -44,9 +44,9 @@ broker:
   settings:
     threads: 2
 
-# A gateway has no rights in its pod, so it relays the bytes by itself. Give it about three quarters of the brokers' CPU.
+# A gateway has no rights in its pod, so it relays the bytes by itself. Give it about as much CPU as the brokers use.
 gateway:
   perZone: 1
   resources:
-    requests: {cpu: "1", memory: 256Mi}
+    requests: {cpu: "2", memory: 256Mi}
   settings: {}
