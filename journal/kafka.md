@@ -30,3 +30,14 @@ Those who carry telemetry into billing mostly run Kafka's clients and tools, and
 ## What is checked, and where
 
 The simulator has two idempotent producers and two groups in one seed of sixteen, or in all with `--kafka`. Rules that need a particular order of events have a test in `crates/core/kafka/tests` that plants their bug. The family `kafka` runs three real clients through kills.
+
+## What other clients pay
+
+These are instructions for each of Pulsar's messages, [counted on the rig](three-layers.md), where no topic is stamped. About 4,000 of each figure are the test's own, and the driver is not in them.
+
+| Change | Before | After |
+|---|--:|--:|
+| The stamp | 12,935 | 12,899 |
+| The protocol | 13,136 | 13,204 |
+
+What Kafka's own clients get, in throughput and in latency, has not been measured.
