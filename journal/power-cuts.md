@@ -301,3 +301,11 @@ We could not repeat it: 28 such services billed every scan through six minutes i
 ## The third run: segments that are kept
 
 **The question.** Does a power cut lose a receipted message now that [a journal segment becomes a chunk](written-once.md) by an allocation, a sync and a rename? A killed process cannot tell, since it leaves its page cache behind.
+
+**Method.** Ten virtual machines: four storage nodes with a `memory_bytes` of 200 MB, three etcd members, two brokers and a client. `ledgerline bench` sent 15 messages of 800 KB a second over 40 topics, to two subscriptions, and read all back. A cut came every 2 to 7 s, and the servers were started half a second later. The build was a debug build of the commit that keeps segments. Nodes kept most of their chunks' segments before the cuts, and up to eight in one life between them.
+
+**Results.** There were 101 cuts, of one storage node, of two, or of every server. None of 10,954 acknowledged messages was lost, doubled, reordered or damaged. No node reported damage, and `cluster verify` found three intact copies of all 39,565 entries. The longest stall under the cuts was 9 s. Before the first, a fault of our script left all storage nodes down for 27 s.
+
+**This is weaker than the reviews above.** A direct write outlives a cut on these machines, and any sync there saves all names. No library played the part of the disks, there was no control, and repair can hide what one node loses. So a missing sync of the journal or of its directory would not show; only the storage engine's crash test covers that.
+
+At first the nodes had 96 MiB, and kept almost no segment. Their buffers were then smaller than a segment, so the file's length failed the test of 85%.
