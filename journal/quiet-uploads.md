@@ -55,10 +55,10 @@ A point whose shards are all quiet is usable as soon as it is written. So such a
 
 - The patrol reads each small generation on the disks back once in eight periods. With generations thirty times as large, the run above fetched 1,689 MB where the old build fetched 461. It now reads 8 KiB for each shard and period, which is about what it came to before.
 - The look for a copy of the cluster passed over any shard whose last record was not archived, as an enclosed one is not. Reading the callers showed that before it landed.
+- A cluster that is put back to earlier disks was noticed only by a generation that its store lacks, and a quiet one could go back by an hour without that sign. It would have deleted the points that had that hour. A new series now looks whether a generation was closed short of what the last point had.
 
 ## What is left
 
 - A shard that takes over 256 KiB in a period rolls in each, as before. So from about 5,000 messages a second over 1,024 shards, there are 29 million uploads again.
 - Just below that, 1.5 MB/s pass through the one keeper, and a restore may read an hour of those, which is 5 GB.
-- A cluster that is put back to earlier disks is noticed by a generation that its store lacks. A quiet one may go back by an hour, and not three minutes, without that sign. Its restore points still have that hour for a day.
 - The owners' patrol still makes two requests for each shard and period. Those read, which costs a twelfth as much.

@@ -26,4 +26,4 @@ pub use point::Point;
 pub use publisher::{Published, Publisher};
 pub use restore::{Order, Restore};
 pub use series::{Beat, Series, Spoilt};
-pub use signature::{Signature, sign};
+pub use signature::{Signature, notice_lost_ends, sign};

@@ -4,8 +4,12 @@
 //! But if the original went on after it was copied, its restore points name generations that the copy has never opened.
 //! If it did not, they still show where its disks were.
 
+use std::collections::BTreeMap;
+
 use ledger::archive::Archived;
 use ledger::catalogue_copy::Catalogue;
+use ledger::contents::{self, Contents};
+use ledger::cut::Cut;
 use ledger::lineage::Provenance;
 use ledger::{ClosedGeneration, ClusterId, RollCallId, WallTime};
 use metadata::kv::Store;
@@ -38,6 +42,31 @@ pub async fn sign(bucket: &impl Bucket, store: &impl Store, cluster: ClusterId) 
         }
     }
     Ok(Signature { roll_call, has_noticed_copy: copies::sign(bucket, cluster, roll_call, &found).await? })
+}
+
+/// Stops all deleting if a shard has closed a generation short of what the newest point has of it. Quiet shards keep a
+/// generation open for an hour, so a cluster may have been put back by that much without lacking any. Call it with the `cuts`
+/// of a series' first beat, which all have their contents, before their point is written.
+pub async fn notice_lost_ends(bucket: &impl Bucket, cluster: ClusterId, cuts: &[Cut]) -> Result<(), Error> {
+    let Some(&newest) = backups::written(bucket, cluster).await?.last() else { return Ok(()) };
+    let point = match Point::read(bucket, cluster, newest).await {
+        Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => return Ok(()),
+        read => read?,
+    };
+    let earlier = BTreeMap::from_iter(point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut)));
+    for cut in cuts {
+        // Numbers skip where a loss has been accepted or risked, and an operator knows of that.
+        let is_comparable =
+            |it: &&&Cut| it.key != cut.key && it.key.generation.skips() == cut.key.generation.skips();
+        let Some(earlier) = earlier.get(&cut.key.shard).filter(is_comparable) else { continue };
+        let contents: Contents = contents::decode(&cut.contents)?;
+        let closed = contents.closed.iter().filter(|record| record.key(cut.key.shard) == earlier.key);
+        let mut ends = closed.flat_map(|record| &record.ledgers);
+        if ends.any(|(ledger, end)| earlier.ends.get(ledger).is_some_and(|had| had.entries > end.entries)) {
+            return Ok(copies::notice(bucket, cluster).await?);
+        }
+    }
+    Ok(())
 }
 
 async fn has_other_history(

@@ -56,36 +56,43 @@ impl History {
         OpenGeneration { id: GenerationId(GENERATIONS + 1), ..OpenGeneration::default() }
     }
 
+    fn record(open: OpenGeneration) -> ShardRecord {
+        let owner = Owner { name: "broker".into(), incarnation: Default::default() };
+        ShardRecord { open: Some(open), ..ShardRecord::unused(owner) }
+    }
+
+    fn cut(open: OpenGeneration, closed: Vec<ClosedGeneration>) -> Cut {
+        let (roll_call, first_free_number, trims) = Default::default();
+        let (key, record) = (open.key(SHARD), Self::record(open));
+        let (epoch, contents) =
+            (record.epoch, Contents { roll_call, first_free_number, record, closed, trims });
+        let contents = contents::encode(&contents).bytes;
+        Cut {
+            key,
+            epoch,
+            ends: Default::default(),
+            contents,
+            trims: Vec::new(),
+            archived_below: key.generation,
+        }
+    }
+
     fn back_up(&self, time: u64) -> Restore {
+        self.write_point(time, Self::cut(Self::open(), self.records.clone()));
+        done(Restore::plan(&self.archive.bucket, Order::default(), WallTime(time)))
+    }
+
+    fn write_point(&self, time: u64, cut: Cut) {
         let settings = ClusterSettings { id: HOME, shards: 1, replication: Replication::default() };
         let (bucket, store, time) = (&self.archive.bucket, MemoryStore::new(settings), WallTime(time));
-        let owner = Owner { name: "broker".into(), incarnation: Default::default() };
-        let record = ShardRecord { open: Some(Self::open()), ..ShardRecord::unused(owner) };
-        let (roll_call, first_free_number, trims) = Default::default();
-        let contents = Contents {
-            roll_call,
-            first_free_number,
-            record: record.clone(),
-            closed: self.records.clone(),
-            trims,
-        };
-        let cut = Cut {
-            key: Self::open().key(SHARD),
-            epoch: record.epoch,
-            ends: Default::default(),
-            contents: contents::encode(&contents).bytes,
-            trims: Vec::new(),
-            archived_below: Self::open().id,
-        };
         let mut after = at_once(Owners::read(&store));
-        after.shards.insert(SHARD, record);
+        after.shards.insert(SHARD, Self::record(Self::open()));
         let cuts = Cuts { shards: vec![cut], ..Cuts::default() };
         let mut series = done(Series::begin(bucket, &store, settings, (time, 0)));
         let point =
             series.point_of(Beat { time, before: after.revision, cuts, after, sealed_by: None }).unwrap();
         done(series.write(bucket, &point));
-        done(done(Publisher::resume(bucket, HOME)).advance(bucket, &point, time)).unwrap();
-        done(Restore::plan(bucket, Order::default(), time))
+        done(done(Publisher::resume(bucket, HOME)).advance(bucket, &point, time));
     }
 
     /// Takes a step in each millisecond of these.
@@ -167,4 +174,20 @@ fn the_state_is_always_read_and_recent_objects_are_always_looked_for() {
     history.flip(GENERATIONS);
     history.archive.bucket.objects().retain(|name, _| !(name.contains("/11.11.") && name.contains(".pack-")));
     assert!(matches!(history.examine(&restore, NOTHING), Err(Error::Bucket(pack::Error::Missing(_)))));
+}
+
+#[test]
+fn a_cluster_that_has_gone_back_within_a_generation_deletes_nothing_more() {
+    let history = History::new();
+    let ends = |entries| [(LedgerId(1), Extent { entries, bytes: entries })].into();
+    history.write_point(1000, Cut { ends: ends(5), ..History::cut(History::open(), Vec::new()) });
+    let is_noticed = |entries, id| {
+        let closed = Vec::from_iter(History::open().close(ends(entries), Vec::new(), WallTime(0)));
+        let cut = History::cut(OpenGeneration { id, ..History::open() }, closed);
+        done(backup::notice_lost_ends(&history.archive.bucket, HOME, &[cut]));
+        done(pack::copies::is_noticed(&history.archive.bucket, HOME))
+    };
+    let last = History::open().id;
+    assert!(!is_noticed(5, last.next()) && !is_noticed(4, last.after_loss()));
+    assert!(is_noticed(4, last.next()));
 }

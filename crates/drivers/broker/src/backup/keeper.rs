@@ -189,6 +189,9 @@ impl Keeper {
         let mut progress = followed.subscribe();
         drop(progress.wait_for(|(_, reached)| *reached >= beat.after.revision).await);
         pass_on(followed, series);
+        if series.known().next().is_none() {
+            backup::notice_lost_ends(&self.bucket, self.etcd.settings().id, &beat.cuts.shards).await?;
+        }
         let point = series.point_of(beat)?;
         if !series.write(&self.bucket, &point).await? {
             return Ok(());
