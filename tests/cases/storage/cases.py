@@ -505,9 +505,27 @@ def slow_disks_and_small_generations(folder):
         return result["verified"] and longest < 15, f"the slowest publish took {longest:.0f} s; verified: {result['verified']}"
 
 
+def kills_under_large_batches(folder):
+    """The nodes keep their journals' segments as chunks, and die in turn, and then all at once."""
+    with Cluster(folder / "cluster", PORT, *EIGHTH, meta=1, storage=3, brokers=2, shards=16) as cluster:
+        cluster.up()
+        report = folder / "bench.json"
+        flags = ["--rate", 200, "--message-bytes", 50_000, "--topics", 8, "--subscription", "all:failover", "--read-back"]
+        bench = cluster.load(*flags, "--duration", 25, "--patience", 150, "--json", report)
+        kept = []
+        for victim in "storage-0", "storage-1", "broker-0", "storage":
+            kept.append(bool(wait_until(lambda: (cluster.metric("storage_segments_kept_total", "storage-0") or 0) > 0, 20)))
+            cluster.kill(victim)
+            cluster.up(victim)
+        require(wait_until(lambda: bench.poll() is not None, 240) and report.exists(), "bench gave no report")
+        verified = json.loads(report.read_text())["verified"]
+        damage = [cluster.metric(f"storage_{name}_total", "storage") for name in ("journal_gaps", "damaged_runs")]
+        return verified and kept[0] and damage == [0, 0], f"verified: {verified}; kept before each kill: {kept}; damage: {damage}"
+
+
 CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
     second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,
-    first_compactions_fill_the_disks, acks_on_full_disks_without_the_bucket,
+    first_compactions_fill_the_disks, acks_on_full_disks_without_the_bucket, kills_under_large_batches,
 )
