@@ -47,6 +47,13 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - The simulator moves devices between lanes, but has no planted bug for that, and reaches neither a full gate nor a session's 65th topic.
 - `deploy/haproxy.cfg` carries no MQTT. The gateway and the chart do.
 
+## Bytes and syncs
+
+- [A gigabyte of large entries](copied-once.md) costs 10.5 CPU seconds with its data in memory, where the aim is 6. Most is the kernel's sending and waking.
+- [A segment that is kept](written-once.md) is a new file, whose syncs are slower. The files of expired chunks could be reused.
+- Storage costs one sync for each beat on every node. [Writing to half of the ring](syncs-by-load.md) at a time is designed, and needs four drills.
+- 1,000 messages a second cost a small cluster about 0.7 cores, where the aim is 0.3 and [the floor](syncs-by-load.md#a-small-cluster) 0.44.
+
 ## Upgrades
 
 The console shows neither builds nor the level, the chart does not roll by itself, and no drill judges an upgrade's stalls. The crates' version is still 0.1.0.
