@@ -237,10 +237,11 @@ impl Journal {
 
     /// Whether `bytes` more can be written even if the disk has no room for another segment.
     pub fn has_room(&self, bytes: u64) -> bool {
-        let segment_bytes = self.settings.segment_bytes;
-        let in_head = self.head.map_or(0, |head| segment_bytes.saturating_sub(head.offset));
+        // One that was made for the bulk may be shorter than the others.
+        let room_of = |segment: &SegmentId| self.files[segment].length.min(self.settings.segment_bytes);
+        let in_head = self.head.map_or(0, |head| room_of(&head.segment).saturating_sub(head.offset));
         // Half is set aside for padding, and for the ends of segments that a batch did not fit.
-        self.backlog_bytes + bytes <= (in_head + self.spares.len() as u64 * segment_bytes) / 2
+        self.backlog_bytes + bytes <= (in_head + self.spares.iter().map(room_of).sum::<u64>()) / 2
     }
 
     /// Whether a batch is ready, and is not being written.
@@ -295,8 +296,8 @@ impl Journal {
         }
         let bytes = self.closed.front()?.padded_bytes(self.settings.block_bytes);
         // A batch larger than a segment gets one to itself, and makes it grow.
-        let limit =
-            if self.bulk.is_on() { 4 * self.bulk_segment_bytes() } else { self.settings.segment_bytes };
+        let in_bulk = if self.bulk.is_on() { 4 * self.bulk_segment_bytes() } else { 0 };
+        let limit = self.settings.segment_bytes.max(in_bulk);
         let fits = |head: &Place| head.offset == 0 || head.offset + bytes <= limit;
         let place = self.head.filter(fits).or_else(|| self.switch_segment())?;
         assert!(
@@ -356,15 +357,12 @@ impl Journal {
         self.newest_segment.0 += 1;
         self.is_retiring = recycled.is_some();
         let removed = recycled.filter(|segment| self.files[segment].is_disposable);
-        let is_for_bulk = self.bulk.is_on();
-        // The ring may have many more spares than the bulk needs, and they must not all grow.
-        let is_long = is_for_bulk && self.spares.len() < SPARES_WANTED;
         Preparation {
             segment: self.newest_segment,
             recycled: recycled.filter(|_| removed.is_none()),
             removed,
-            bytes: if is_long { self.bulk_segment_bytes() } else { self.settings.segment_bytes },
-            is_for_bulk,
+            bytes: self.new_file_bytes(),
+            is_for_bulk: self.bulk.is_on(),
         }
     }
 
@@ -382,7 +380,7 @@ impl Journal {
             return preparation.recycled.into_iter().for_each(|recycled| self.finished.push_front(recycled));
         }
         let reused = preparation.recycled.and_then(|recycled| self.files.remove(&recycled));
-        let is_disposable = reused.is_none() && preparation.bytes > self.settings.segment_bytes;
+        let is_disposable = reused.is_none() && preparation.bytes != self.settings.segment_bytes;
         let length = reused.map_or(preparation.bytes, |file| file.length);
         self.files.insert(preparation.segment, SegmentFile { length, is_disposable, placed: Vec::new() });
         self.spares.push_back(preparation.segment);
@@ -422,12 +420,20 @@ impl Journal {
         }
     }
 
-    /// A segment that is written in bulk has room for a buffer.
+    /// A segment that is written in bulk has room for a buffer. Any more would be wasted in its chunk.
     fn bulk_segment_bytes(&self) -> u64 {
-        self.settings
-            .buffer_bytes
-            .next_multiple_of(self.settings.block_bytes)
-            .max(self.settings.segment_bytes)
+        self.settings.buffer_bytes.next_multiple_of(self.settings.block_bytes)
+    }
+
+    /// The length of the next new file.
+    fn new_file_bytes(&self) -> u64 {
+        let (usual, in_bulk) = (self.settings.segment_bytes, self.bulk_segment_bytes());
+        match self.bulk.is_on() {
+            false => usual,
+            true if self.spares.len() < SPARES_WANTED => in_bulk,
+            // The ring may have many more spares than the bulk needs, and they must not all grow.
+            true => in_bulk.min(usual),
+        }
     }
 
     fn switch_segment(&mut self) -> Option<Place> {

@@ -34,7 +34,7 @@ pub(crate) struct Preparation {
     pub segment: SegmentId,
     /// A segment whose entries are all synced elsewhere; or else a new file is made.
     pub recycled: Option<SegmentId>,
-    /// Such a segment that is removed instead, since it is too long to be reused.
+    /// Such a segment that is removed instead, since it is [not fit](SegmentFile::is_disposable) to be reused.
     pub removed: Option<SegmentId>,
     /// The length of a new file.
     pub bytes: u64,
@@ -87,7 +87,7 @@ impl Preparation {
 #[derive(Debug, Default)]
 pub(super) struct SegmentFile {
     pub length: u64,
-    /// It is removed once it is not needed. It is too long for the ring, or a flush may have added to its end.
+    /// It is removed once it is not needed. Its length is not that of the ring's, or a flush may have added to its end.
     pub is_disposable: bool,
     /// Its large entries.
     pub placed: Vec<Placed>,

@@ -76,6 +76,14 @@ fn large_entries_are_written_once_and_read_back_after_a_power_cut() {
 }
 
 #[test]
+fn they_are_written_once_also_if_a_buffer_is_smaller_than_a_segment() {
+    let settings = Settings { segment_bytes: 4 << 20, journal_bytes: 32 << 20, ..real_setup(1).settings };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    let written = bytes_for_each(&mut rig);
+    assert!(written < 1.05, "{written}");
+}
+
+#[test]
 fn at_the_first_level_no_segment_is_kept() {
     let disk = FaultyDisk::default();
     let node = Node::open(&disk, real_setup(1), Time(0)).unwrap();
