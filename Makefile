@@ -20,7 +20,7 @@ profile: tools
 dist: build
 	scripts/dist target/release/ledgerline target/dist
 
-## Try the Helm chart without containers. It needs helm, kubectl and kube-apiserver, which conda-forge has.
+## Try the Helm chart without containers. It needs helm, kubectl and Kubernetes' servers, which conda-forge has.
 chart: build
 	scripts/check-chart target/release/ledgerline
 
@@ -131,6 +131,7 @@ example: build
 ## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
 drills: build
 	@tests/cases/build
+	@scripts/provide first-release
 	cargo run --release --locked -p drills -- $(DRILLS)
 
 ## Have the official Java client check every promise under one workload: make audit WORKLOAD=broker-crash.

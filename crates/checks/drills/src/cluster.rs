@@ -51,6 +51,17 @@ impl Cluster {
 
     /// `flags` are further ones of `cluster init`.
     pub fn lay_out_with(stage: &Stage<'_>, brokers: usize, storage: usize, flags: &str) -> Result<Self> {
+        Self::lay_out_by(&stage.args.program, stage, brokers, storage, flags)
+    }
+
+    /// The nodes run the `founder`, which may be another build than that of the load and the commands.
+    pub fn lay_out_by(
+        founder: &Path,
+        stage: &Stage<'_>,
+        brokers: usize,
+        storage: usize,
+        flags: &str,
+    ) -> Result<Self> {
         let (dir, port) = (stage.dir.join("cluster"), stage.args.base_port);
         let init = stage.args.init.as_deref().unwrap_or(r#""$0" cluster init"#);
         let script = format!(
@@ -58,7 +69,7 @@ impl Cluster {
         );
         let program = stage.args.program.clone();
         let mut shell = Command::new("sh");
-        shell.arg("-c").arg(script).arg(&program).arg(&dir).stdout(Stdio::null());
+        shell.arg("-c").arg(script).arg(founder).arg(&dir).stdout(Stdio::null());
         ensure!(shell.status()?.success(), "`{init}` failed");
         let (running, frozen, memory_limits) = Default::default();
         Ok(Self {
@@ -136,6 +147,13 @@ impl Cluster {
         let settings = || paths.iter().map(|(key, path)| format!("{key}={}", path.display()));
         for node in self.manifest.nodes.iter_mut().filter(|node| node.name == name) {
             node.command.splice(..0, std::iter::once("env".to_owned()).chain(settings()));
+        }
+    }
+
+    /// Has the node run this `ledgerline` from its next start on.
+    pub fn set_program(&mut self, name: &str, program: &Path) {
+        for node in self.manifest.nodes.iter_mut().filter(|node| node.name == name) {
+            node.command[0] = program.display().to_string();
         }
     }
 

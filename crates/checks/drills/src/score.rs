@@ -9,27 +9,27 @@ enum Limit {
 }
 
 pub struct Figure {
-    name: &'static str,
+    name: String,
     /// `None` if the system does not report it.
     value: Option<f64>,
     limit: Limit,
 }
 
 impl Figure {
-    pub fn at_most(name: &'static str, value: impl Into<Option<f64>>, limit: f64) -> Self {
-        Self { name, value: value.into(), limit: Limit::AtMost(limit) }
+    pub fn at_most(name: &str, value: impl Into<Option<f64>>, limit: f64) -> Self {
+        Self { name: name.into(), value: value.into(), limit: Limit::AtMost(limit) }
     }
 
-    pub fn at_least(name: &'static str, value: impl Into<Option<f64>>, limit: f64) -> Self {
-        Self { name, value: value.into(), limit: Limit::AtLeast(limit) }
+    pub fn at_least(name: &str, value: impl Into<Option<f64>>, limit: f64) -> Self {
+        Self { name: name.into(), value: value.into(), limit: Limit::AtLeast(limit) }
     }
 
-    pub fn shown(name: &'static str, value: impl Into<Option<f64>>) -> Self {
-        Self { name, value: value.into(), limit: Limit::None }
+    pub fn shown(name: &str, value: impl Into<Option<f64>>) -> Self {
+        Self { name: name.into(), value: value.into(), limit: Limit::None }
     }
 
     /// A p99 that may be `times` the quiet one, or 1 ms more.
-    pub fn near_quiet(name: &'static str, p99_ms: f64, quiet_ms: f64, times: f64) -> Self {
+    pub fn near_quiet(name: &str, p99_ms: f64, quiet_ms: f64, times: f64) -> Self {
         Self::at_most(name, p99_ms, (quiet_ms * times).max(quiet_ms + 1.0))
     }
 

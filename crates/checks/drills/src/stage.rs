@@ -7,6 +7,9 @@ pub struct Options {
     /// The `ledgerline` that makes the load and lays out the cluster
     #[arg(long, default_value = "target/release/ledgerline", value_name = "PATH")]
     pub program: PathBuf,
+    /// The `ledgerline` of release 0.1.0, from which `upgrade` starts
+    #[arg(long, default_value = "target/tools/ledgerline-0.1.0", value_name = "PATH")]
+    pub earlier_program: PathBuf,
     /// How often to run each. The worst run is the one that is judged
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     pub runs: u8,

@@ -14,6 +14,7 @@ mod shortage;
 mod sickness;
 mod silence;
 mod storage;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -84,6 +85,8 @@ pub enum Scene {
     SilentRack,
     /// Every node is stopped and started in turn
     RollingRestart,
+    /// Every node goes from release 0.1.0 to this build, back and forward again, and the upgrade is finalized
+    Upgrade,
     /// A broker and a storage node join, and the load evens out
     Growth,
     /// Six storage nodes join eighteen, and take their share of the writes
@@ -161,6 +164,7 @@ impl Scene {
             Self::StorageRestarts => storage::restarts(stage),
             Self::SilentRack => storage::silent_rack(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
+            Self::Upgrade => upgrade::forward_and_back(stage),
             Self::Growth => maintenance::growth(stage),
             Self::StorageGrowth => maintenance::storage_growth(stage),
             Self::CatchUp => backlogs::catch_up(stage),
