@@ -153,7 +153,8 @@ groups:
           summary: "{{ $labels.subscription }} in {{ $labels.namespace }} has lost unacked messages: {{ $labels.reason }}"
 
       - alert: StorageFilling
-        expr: ledgerline_storage_free_bytes / (ledgerline_storage_free_bytes + ledgerline_storage_stored_bytes) < 0.15
+        # A node of release 0.1.0 says only what is free, and not how much of that is its reserve.
+        expr: (ledgerline_storage_usable_bytes or ledgerline_storage_free_bytes) < ledgerline_storage_stored_bytes * 15 / 85
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -56,7 +56,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## Upgrades
 
-The console shows neither builds nor the level, the chart does not roll by itself, and no drill judges an upgrade's stalls. The crates' version is still 0.1.0.
+[The chart's job](roster.md) has never run in a container, and the image's `kubectl` has never been installed. The crates' version is still 0.1.0.
 
 ## Kafka's clients
 
@@ -68,5 +68,5 @@ The console shows neither builds nor the level, the chart does not roll by itsel
 - [The queue of receipts](the-steps-of-a-send.md) owns three of the five mechanisms that hold one back.
 - The workarounds for deliveries, acks and a consumer's admission are not yet behind one hook each. Nobody has switched each workaround off under Go 0.22 and Java 5 to see whether it is still needed.
 - The private terms have not been given the field's words.
-- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it. It also met three faults: `cluster init --credentials` accepts a vault without the nodes' host, `cluster status` and `cluster up` do not know that a node is forgotten, and `topics compaction` shows 0 B before the first pass.
+- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it. It also met two faults: `cluster init --credentials` accepts a vault without the nodes' host, and `topics compaction` shows 0 B before the first pass.
 - The optimisation profile is stale.

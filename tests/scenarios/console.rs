@@ -3,6 +3,7 @@
 use crate::harness::{Browser, Client, Cluster, Load, PYTHON, Process, eventually, ledgerline};
 
 const SAFE: &[&str] = &["All data is safe"];
+const ATTENTION: &str = "No data is at risk, but something needs attention";
 
 fn console(cluster: &Cluster, broker: &str) -> Browser {
     let mut browser = Browser::new(cluster);
@@ -30,7 +31,7 @@ fn it_follows_traffic_through_a_broker_kill() {
     cluster.kill("broker-1");
     load.advance();
     page.sees("#takeovers", &["broker-1 failed"]);
-    page.sees("#verdict", SAFE);
+    page.sees("#verdict", &[ATTENTION, "No answer from broker-1.", "the others serve every shard"]);
     page.run(
         "[...document.querySelectorAll('#takeovers a')].find((a) => a.innerText.includes('failed')).click()",
     );
@@ -46,7 +47,7 @@ fn it_follows_traffic_through_a_broker_kill() {
     cluster.kill("broker-0");
     page.sees("#pulse", &["No news since"]);
     page.sees("main.stale", &[]);
-    cluster.start("broker-0");
+    ["broker-0", "broker-1"].into_iter().for_each(|broker| cluster.start(broker));
     page.sees("#pulse", SAFE);
     load.advance();
 }
@@ -85,7 +86,7 @@ fn it_follows_a_repair_and_warns_of_a_second_loss() {
     cluster.restart("broker");
     cluster.produce("freight", &["b"]);
     let mut page = console(&cluster, "broker-0");
-    page.sees("#verdict", &["All data is safe", "No answer from storage-3."]);
+    page.sees("#verdict", &[ATTENTION, "No answer from storage-3."]);
 
     cluster.kill("storage-0");
     page.sees("#verdict", &["fewer copies", "No answer from storage-0, with copies of"]);
@@ -101,6 +102,94 @@ fn it_follows_a_repair_and_warns_of_a_second_loss() {
     page.enter("#search", "freight");
     let first = page.sees("#chain .link", &["Generation 1", "storage-3"]);
     assert!(!first.contains("storage-0"), "{first}");
+}
+
+#[test]
+fn a_dead_node_of_each_role_stays_named_until_it_returns_or_is_retired() {
+    let mut cluster = Cluster::up("--meta 3 --storage 3 --brokers 3 --shards 4");
+    // One that `cluster init` lays out has more ports than a test may take.
+    let (port, etcd) = (cluster.node("broker-2").ports[0] + 10, cluster.node("meta-0").ports[0]);
+    let flags = format!(
+        "gateway --name gateway-0 --listen 127.0.0.1:{port} --http 127.0.0.1:{} --etcd http://127.0.0.1:{etcd} \
+         --set lane_ports=8 --set kernel=false",
+        port + 9
+    );
+    let gateway = Process::spawn(ledgerline().args(flags.split(' ')), &cluster.dir.join("gateway.log"));
+    let mut page = console(&cluster, "broker-0");
+    page.sees("#members", &["3 of 3 running", "leads"]);
+    page.sees("#builds", &["at level 2", "broker-2", "gateway-0", "meta-1", "storage-0"]);
+    page.sees("#verdict", SAFE);
+
+    cluster.kill("meta-1");
+    page.sees("#verdict", &[ATTENTION, "No answer from meta-1.", "If one more of etcd's members fails"]);
+    cluster.start("meta-1");
+    page.sees("#verdict", SAFE);
+
+    // None of them owns a shard, and the broker that tells of them has started since.
+    cluster.kill("broker");
+    drop(gateway);
+    cluster.start("broker-0");
+    page.sees("#verdict", &["No answer from broker-1 and broker-2.", "Only one broker", "gateway-0"]);
+    page.sees("#brokers", &["1 of 3 running"]);
+    let (has_retired, said) = cluster.operate("cluster retire broker-0");
+    assert!(!has_retired && said.contains("is running"), "{said}");
+    for name in ["broker-1", "broker-2", "gateway-0"] {
+        eventually("it is retired", || {
+            cluster.operate(&format!("cluster retire {name}")).0
+        });
+    }
+    page.sees("#brokers", &["1 of 1 running"]);
+    page.sees("#verdict", SAFE);
+
+    ["meta-0", "meta-2"].into_iter().for_each(|member| cluster.kill(member));
+    page.sees("#verdict", &["No answer from meta-0 and meta-2.", "Too few of etcd's members"]);
+    page.picture("console-absences");
+}
+
+#[test]
+fn it_warns_of_a_filling_disk_before_publishes_are_refused() {
+    let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.configure("storage", "capacity_bytes = 600000000");
+    cluster.start_all();
+    let mut page = console(&cluster, "broker-0");
+    page.sees("#verdict", SAFE);
+    let bench = |flags: &str| {
+        let mut bench = ledgerline();
+        bench.args(["bench", "--url", &cluster.manifest.service_url, "--topics", "1", "--warmup", "0"]);
+        bench.args([
+            "--duration",
+            "3600",
+            "--message-bytes",
+            "100000",
+            "--subscription",
+            "late:shared:pause=1..3600",
+        ]);
+        Process::spawn(bench.args(flags.split(' ')), &cluster.dir.join("bench.log"))
+    };
+    let slow = bench("--rate 20");
+    page.sees("#verdict", &[ATTENTION, "Room is running out on storage-0", "MB is left, which lasts about"]);
+    page.sees("#storage tr", &["storage-0", "filling", " min"]);
+    page.picture("console-filling");
+    drop(slow);
+    let _fast = bench("--rate 400");
+    page.sees("#storage tr", &["storage-0", "full", "100%", "\t0 B"]);
+}
+
+#[test]
+fn lists_and_errors_do_not_outlast_their_causes() {
+    let cluster = Cluster::standalone();
+    let mut page = console(&cluster, "standalone");
+    page.sees("#verdict", &["single copy"]);
+    page.enter("#search", "invoices");
+    page.sees("#topics", &["does not exist"]);
+    cluster.produce("invoices", &["first"]);
+    page.click("#topics a.name");
+    page.click("#messages a.latest");
+    page.sees("#message-0", &["first"]);
+    page.click(".steps a:last-child");
+    page.sees("main", &["nothing to show", "Back"]);
+    cluster.produce("invoices", &["second"]);
+    page.sees("#message-0", &["second"]);
 }
 
 #[test]

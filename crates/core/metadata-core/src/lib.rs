@@ -14,7 +14,7 @@ mod store;
 
 pub use cluster::{
     broker, bucket, copy, editions, feed, forgotten, founding, impasse, in_force, level, limits, lineage,
-    place, provider_keys, roll_call, seats,
+    place, provider_keys, roll_call, roster, seats,
 };
 use cluster::{origin, starts};
 pub use memory::{MemoryStore, at_once, if_known, without_waiting};

@@ -76,4 +76,5 @@ records! {
     "catalogue-origin, skipped" => crate::origin::Origin,
     "live/storage-level" => ledger::Level,
     "live/busy/lowest-level" => crate::level::Floor,
+    "live/roster" => crate::roster::Entry,
 }

@@ -16,6 +16,8 @@ pub enum Change {
     Broker(NodeName, Option<BrokerRecord>),
     /// A storage node's record, or `None` if it was deleted.
     Storage(NodeName, Option<StorageRecord>),
+    /// The `host:port` of a node's HTTP port, or `None` once the node has been retired. It outlasts the node's death.
+    Roster(crate::Role, NodeName, Option<SmolStr>),
     /// A roll call has begun, changed or ended.
     RollCall(RollCall),
     /// The cluster has reached this level.

@@ -24,6 +24,7 @@ mod provider_keys;
 pub mod quota;
 mod reach;
 mod retention;
+mod role;
 mod schema;
 mod sharding;
 mod shown;
@@ -42,6 +43,7 @@ pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
 pub use provider_keys::ProviderKeys;
 pub use reach::Reach;
 pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
+pub use role::Role;
 pub use schema::{Compatibility, Schema, SchemaVersion};
 pub use sharding::Sharding;
 pub use topic_name::{

@@ -135,6 +135,15 @@ impl Space {
         self.status.free_bytes
     }
 
+    /// How much more it can take before it is full.
+    pub fn usable_bytes(&self) -> u64 {
+        if self.status.room < Room::Ample {
+            0
+        } else {
+            self.status.free_bytes.saturating_sub(self.whole_reserve())
+        }
+    }
+
     /// Whether there is room for an append of these entries.
     #[inline]
     pub fn admits(&self, entries: &[EntryRef]) -> bool {

@@ -43,6 +43,8 @@ pub struct Stats {
     pub journal_backlog_bytes: u64,
     /// What is left on the disk or under the configured capacity, whichever is less.
     pub free_bytes: u64,
+    /// How much of that can be written before the node is full.
+    pub usable_bytes: u64,
     /// At most the reserve is free.
     pub full: bool,
 }

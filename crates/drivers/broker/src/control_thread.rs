@@ -81,6 +81,8 @@ async fn serve(config: &Config) -> Result<(), Error> {
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
 
+    let address = format!("{}:{http_port}", config.advertise.host);
+    let enrolled = metadata::stay_enrolled(&client, records::Role::Broker, (&config.name, &address), &[]);
     let has_hung_lane = || {
         overview.unbind_still_lanes();
         overview.has_hung_lane()
@@ -109,6 +111,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
             return Err(Error::HungLane);
         }
         never = aside::look_for_ever(config, &overview, &membership) => match never {},
+        never = enrolled, if !client.is_embedded() => match never {},
         () = until_handed_over => {}
     }
     shutdown::leave(membership).await;

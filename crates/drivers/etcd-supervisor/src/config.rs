@@ -99,6 +99,13 @@ impl Config {
         Ok(others)
     }
 
+    /// The `host:port` of this member's HTTP port, and the others' with their names.
+    pub(super) fn http_addresses(&self) -> Result<(String, Vec<(String, String)>), Error> {
+        let address = |url: &str| url.split_once("://").map_or(url, |(_, address)| address).to_owned();
+        let own = self.members.get(&self.name).cloned().unwrap_or_else(|| self.advertised(self.http));
+        Ok((address(&own), self.others()?.into_iter().map(|(name, url)| (name, address(&url))).collect()))
+    }
+
     /// The host names that this member answers to.
     pub(super) fn hosts(&self) -> Hosts {
         let url = self.members.get(&self.name).map(|url| url.trim_end_matches('/'));

@@ -71,8 +71,10 @@ pub async fn monitor(
         state.facts().is_unbroken = is_begun;
     }
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
+    let (address, peers) = config.http_addresses()?;
     tokio::select! {
         never = local.list_member(&config.name) => Ok(never),
+        never = metadata::stay_enrolled(local, metadata::roster::Role::Meta, (&config.name, &address), &peers) => Ok(never),
         never = keep_vouching(state, local, settings.id) => Ok(never),
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::pin::pin;
 use std::sync::Arc;
 
 use control::gateway::{CHECK_EVERY, Gateway, Plan};
 use ledger::Incarnation;
 use metadata::Client;
 use metadata::kv::{Store, Txn};
+use metadata::roster::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
@@ -61,6 +63,8 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let mut kernel = open_kernel(config, ports).await?;
 
     let client = config.etcd.connect(None).await?;
+    let address = format!("{}:{}", config.advertise, config.http.port());
+    let mut enrolled = pin!(metadata::stay_enrolled(&client, Role::Gateway, (&config.name, &address), &[]));
     // The watch cannot wait, and this loop takes all that it has sent whenever it has followed a plan.
     let (watched, mut changes) = mpsc::unbounded_channel();
     client.watch(move |batch| drop(watched.send(batch)));
@@ -71,6 +75,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     loop {
         tokio::select! {
             fatal = client.fatal() => return Err(fatal.into()),
+            never = &mut enrolled => match never {},
             Some(mut batch) = changes.recv() => {
                 batch.extend(std::iter::from_fn(|| changes.try_recv().ok()).flatten());
                 gateway.observe(&batch, clock.time());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use formats::MANIFEST;
+pub use records::Role;
 use serde::{Deserialize, Serialize};
 use transport::call;
 
@@ -136,30 +137,6 @@ impl Node {
 /// The page at a URL, if it answers with success.
 pub fn get(url: &str) -> Result<String> {
     Ok(String::from_utf8(call::wait(call::get(url, HTTP_PATIENCE))?.into())?)
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Meta,
-    Storage,
-    Broker,
-    Gateway,
-}
-
-impl Role {
-    /// Each role needs the ones before it.
-    pub const START_ORDER: [Self; 4] = [Self::Meta, Self::Storage, Self::Broker, Self::Gateway];
-
-    /// Also the subcommand that runs a node of this role.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Meta => "meta",
-            Self::Storage => "storage",
-            Self::Broker => "broker",
-            Self::Gateway => "gateway",
-        }
-    }
 }
 
 #[cfg(test)]

@@ -5,12 +5,14 @@
 
 pub mod catalogue;
 mod embedded;
+mod enrolment;
 mod etcd;
 pub mod limits;
 mod location;
 mod stamped_file;
 
 pub use embedded::Embedded;
+pub use enrolment::stay_enrolled;
 pub use etcd::{Adviser, Client, Copies, Endpoints, Listing, Membership};
 pub use location::Location;
 pub use metadata_core::*;

@@ -204,6 +204,11 @@ impl Status for NodeStatus {
         gauge("buffered_bytes", "Entries in memory that await a flush", stats.buffered_bytes);
         gauge("journal_backlog_bytes", "Records that await the journal", stats.journal_backlog_bytes);
         gauge("free_bytes", "Room left on the disk or under the capacity", stats.free_bytes);
+        gauge(
+            "usable_bytes",
+            "Room left before the node is full, which is less by its reserve",
+            stats.usable_bytes,
+        );
         gauge("full", "1 while at most the reserve is free", stats.full.into());
         let histogram = directory.latency.histogram.clone();
         metrics.add("storage_journal_sync_seconds", "Time to write and sync one batch", histogram);

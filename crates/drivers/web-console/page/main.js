@@ -11,13 +11,15 @@ import { listLink, topics } from "./topics.js";
 const REFRESH_MILLIS = 1000;
 const PATIENCE_MILLIS = 5000;
 const TYPING_MILLIS = 250;
+/** A search reads the catalogue, so it is repeated only after this many times as long as it took. */
+const REST_FACTOR = 20;
 
 const [main, pulse, search] = ["main", "#pulse", "#search"].map((selector) => document.querySelector(selector));
 let timer;
 let turn = 0;
 let lastHeard;
 let typing;
-/** The last answer that does not change while its page is shown, and what was asked. */
+/** The last answer that is not asked for every second, what was asked, and until when it will do. */
 let kept = {};
 
 async function ask(path) {
@@ -30,12 +32,17 @@ async function ask(path) {
   return body;
 }
 
-function askOnce(path) {
-  if (kept.path !== path) kept = { path, answer: ask(path) };
-  return kept.answer;
+/** A failure is never kept, so a page recovers when its cause has gone. */
+function askSparingly(path, isConstant) {
+  if (kept.path === path && performance.now() < kept.until) return kept.answer;
+  const began = performance.now();
+  const mine = (kept = { path, answer: ask(path), until: Infinity });
+  const expire = () => (mine.until = isConstant ? Infinity : performance.now() + REST_FACTOR * (performance.now() - began));
+  mine.answer.then(expire, () => (mine.until = 0));
+  return mine.answer;
 }
 
-const askForTopics = (like, page) => askOnce(`console/topics?${new URLSearchParams({ like, page })}`);
+const askForTopics = (like, page) => askSparingly(`console/topics?${new URLSearchParams({ like, page })}`, false);
 
 async function page(survey) {
   const [kind, first = "", second = ""] = location.hash.slice(1).split("/");
@@ -43,11 +50,13 @@ async function page(survey) {
     if (!["topics", "message"].includes(kind)) kept = {};
     if (kind === "topic") return topic(await ask(`console/topic?name=${first}`), survey);
     const name = decodeURIComponent(first);
+    if (kind === "topics" && document.activeElement !== search) search.value = name;
     if (kind === "topics") return topics(await askForTopics(name, Number(second)), name);
-    if (kind === "message") return message(await askOnce(`${routeOf(name)}/decoded?${second}`), name);
+    if (kind === "message") return message(await askSparingly(`${routeOf(name)}/decoded?${second}`, true), name);
     if (kind === "takeovers") return takeovers(await ask(`console/takeovers/${Number(first)}/${Number(second)}`), first, second);
   } catch (error) {
-    return h("section.title", h(".words", h("h1", "There is nothing to show"), h("p", error.message)));
+    const ways = h("p.steps", h("a.back", { href: "#" }, "← Back"), h("span", "This page tries again every second."));
+    return h("section.title", h(".words", h("h1", "There is nothing to show"), h("p", error.message), ways));
   }
   return overview(survey);
 }
@@ -101,6 +110,11 @@ search.addEventListener("keydown", async ({ key }) => {
 });
 main.addEventListener("keydown", ({ key, target }) => {
   if (key === "Enter" && target.dataset.topic) location.hash = messageLink(target.dataset.topic, { messageId: target.value });
+});
+main.addEventListener("click", (event) => {
+  if (!event.target.matches("a.back")) return;
+  event.preventDefault();
+  history.back();
 });
 addEventListener("hashchange", ({ oldURL, newURL }) => {
   if (![oldURL, newURL].every((url) => url.includes("#takeovers/"))) scrollTo(0, 0);

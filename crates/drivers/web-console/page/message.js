@@ -25,7 +25,7 @@ export function message(entry, topic) {
     h(
       "section.title",
       h(".words", h("h1", topicLink(topic)), h("p", h("code", messageId), " · ", story), h("p.steps", step(-1, "← Older"), step(1, "Newer →"))),
-      h(".facts", fact("messages", count(messageCount)), fact("stored", bytes(entry.bytes)), fact("schema", schema ? `${schema.type} v${schema.version}` : "none")),
+      h(".facts", fact(messageCount === 1 ? "message" : "messages", count(messageCount)), fact("stored", bytes(entry.bytes)), fact("schema", schema ? `${schema.type} v${schema.version}` : "none")),
     ),
     messages.map(one),
   ];

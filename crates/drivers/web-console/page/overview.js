@@ -9,12 +9,13 @@ import { takeoverTable } from "./takeovers.js";
 const CONCERNS = {
   safe: ["good", "All data is safe"],
   single: ["plain", "Running, with a single copy"],
+  attention: ["warn", "No data is at risk, but something needs attention"],
   unknown: ["warn", "Not everything could be checked"],
   reduced: ["warn", "Some data has fewer copies than it should"],
   waiting: ["bad", "Some topics are waiting"],
   endangered: ["bad", "Some data may be out of reach"],
 };
-const TONES = { up: "good", silent: "bad", gone: "bad", stuck: "bad", full: "bad", lost: "plain", unknown: "plain" };
+const TONES = { up: "good", silent: "bad", "held up": "bad", full: "bad", lost: "plain", unknown: "plain" };
 const URGENCY = ["bad", "warn", "good", "plain"];
 /** With more nodes than this, the table scrolls, and a strip above it shows them all. */
 const FEW_NODES = 8;
@@ -34,7 +35,9 @@ export function overview(survey) {
     ),
     services(survey.services),
     h(".two", brokers(survey), storage(survey)),
+    survey.members.length + survey.gateways.length > 0 && h(".two", members(survey), gateways(survey)),
     h(".two", zones(survey.zones), repair(survey.repair, survey.at)),
+    builds(survey),
     h(".two", hottest(survey.leaders), busiest(survey.leaders)),
     h(".two", behind(survey.leaders), panel("takeovers", "Takeovers", "that running brokers remember", takeoverTable(survey.takeovers))),
   ];
@@ -51,7 +54,7 @@ function verdict(survey) {
     h(".words", h("h1", { role: "status" }, headline), tone === "good" && h("p", promise), h("ul", survey.findings.map(finding))),
     h(
       ".facts",
-      fact("topics", h("a", { href: "#topics" }, count(survey.topics))),
+      fact("topics and partitions in use", h("a", { href: "#topics" }, count(survey.topics))),
       fact("producers", count(survey.producers)),
       fact("consumers", count(survey.consumers)),
       fact("on disk", bytes(survey.storedBytes)),
@@ -59,34 +62,56 @@ function verdict(survey) {
   );
 }
 
-function brokers({ brokers: registered, takeovers }) {
-  // A dead broker's record expires, and then only the takeovers tell of it.
-  const failed = takeovers.filter(({ reason }) => ["OwnerFailed", "OwnerGone"].includes(reason)).flatMap(({ from }) => from);
-  const gone = [...new Set(failed)].filter((name) => registered.every((node) => node.name !== name));
-  const brokers = [...registered, ...gone.map((name) => ({ name, state: "gone" }))];
-  const cells = (node) => [count(node.shards), rate(node.published), rate(node.delivered), millis(node.p99)];
+function brokers({ brokers }) {
+  const cells = (node) => [count(node.shards), rate(node.published), rate(node.delivered), millis(node.p99), load(node, node.load > 0.85 ? "warn" : "plain")];
   return nodes("brokers", "Brokers", brokers, [">Shards", ">In/s", ">Out/s", ">Publish p99", ">Busy"], cells);
 }
 
 function storage({ storage }) {
-  const cells = (node) => [rate(node.entries), byteRate(node.bytes), millis(node.p99), bytes(node.storedBytes)];
-  return nodes("storage", "Storage nodes", storage, [">Entries/s", ">Writes", ">Sync p99", ">Stored", ">Disk"], cells);
+  const cells = (node) => [
+    load(node, { full: "bad", filling: "warn" }[node.state] ?? "plain"),
+    bytes(node.usableBytes),
+    duration(node.secondsUntilFull),
+    bytes(node.storedBytes),
+    byteRate(node.bytes),
+    millis(node.p99),
+  ];
+  return nodes("storage", "Storage nodes", storage, [">Disk", ">Free", ">Full in", ">Stored", ">Writes", ">Sync p99"], cells);
 }
+
+function members({ members }) {
+  const cells = (node) => [node.state !== "up" ? "–" : node.leads ? "leads" : "follows", bytes(node.databaseBytes)];
+  return nodes("members", "Members of etcd", members, ["Part", ">Database"], cells);
+}
+
+function gateways({ gateways }) {
+  return nodes("gateways", "Gateways", gateways, [">Brokers that it uses"], (node) => [count(node.brokers)]);
+}
+
+const load = (node, tone) => h("span.load", meter(node.load, tone), h("span", percent(node.load)));
+
+const inOrder = (nodes) => nodes.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
 
 /** Those in trouble come first. */
 function nodes(id, title, all, headings, cells) {
-  const byName = all.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const byName = inOrder(all);
   const tile = (node) =>
     h(`span.tile.${toneOf(node)}`, { title: `${node.name}: ${node.state}, ${percent(node.load)}` }, h("span", { style: `height: ${percent(node.load ?? 0)}` }));
   const row = (node) => [
     h(`span.node.${toneOf(node)}`, { title: node.rack ? `In rack ${node.rack}` : "" }, node.name, node.state !== "up" && h("span.tag", node.state)),
     ...cells(node),
-    h("span.load", meter(node.load, node.load > 0.85 ? "warn" : "plain"), h("span", percent(node.load))),
   ];
   const rows = byName.toSorted((a, b) => URGENCY.indexOf(toneOf(a)) - URGENCY.indexOf(toneOf(b))).map(row);
-  const running = all.filter((node) => !["silent", "gone", "lost"].includes(node.state)).length;
+  const running = all.filter((node) => !["silent", "lost"].includes(node.state)).length;
   const strip = all.length > FEW_NODES && h(".strip", byName.map(tile));
-  return panel(id, title, `${running} of ${all.length} running`, strip, table(["Name", ...headings], rows, "None has registered yet."));
+  return panel(id, title, `${running} of ${all.length} running`, strip, table(["Name", ...headings], rows, "None has registered."));
+}
+
+function builds({ members, storage, brokers, gateways, level, upgrade }) {
+  const all = inOrder([...members, ...storage, ...brokers, ...gateways].filter(({ state }) => state !== "lost"));
+  const groups = Map.groupBy(all, ({ build }) => (build ? `${build.version}+${build.commit} ${build.highest_level}` : "unknown –"));
+  const rows = [...groups].map(([key, nodes]) => [h("code", key.split(" ")[0]), key.split(" ")[1], count(nodes.length), h("span.wraps", nodes.map(({ name }) => name).join(", "))]);
+  return panel("builds", "Builds", `The cluster is at level ${level}`, table(["Build", ">Knows level", ">Nodes", ""], rows), upgrade && h("p.note", prose(upgrade)));
 }
 
 function busiest({ busiest }) {
@@ -96,7 +121,7 @@ function busiest({ busiest }) {
 
 function zones({ each, shortfall }) {
   const title = "Could a zone be lost now?";
-  if (shortfall) return panel("zones", title, "", h("p.empty", h("span.tag.warn", "No"), " ", shortfall));
+  if (shortfall) return panel("zones", title, "", h("p.empty", h("span.tag.warn", "Not promised"), " ", shortfall));
   const rows = each.map(({ name, nodes, running, obstacle }) => [
     h("b", name),
     `${running} of ${nodes}`,
@@ -109,11 +134,11 @@ function zones({ each, shortfall }) {
 
 function repair({ leavers, fetching, bytes }, now) {
   const end = (seconds) => (seconds == null ? "none done lately" : `ends in about ${duration(seconds)}, at ${time(now + 1000 * seconds)}`);
-  const task = (title, { left, peak, seconds }) =>
+  const task = (title, { left, peak, seconds, hasBegun = true }) =>
     h(
       ".task",
       h("b", title),
-      h("span.faint", left ? `${counted(left, "generation")} to go; ${end(seconds)}` : "done"),
+      h("span.faint", left ? `${counted(left, "generation")} to go; ${hasBegun ? end(seconds) : "copying has not begun, since repair first waits for the node to return"}` : "done"),
       meter(left ? 1 - left / peak : 1, left ? "warn" : "good"),
     );
   const tasks = leavers.filter(({ peak }) => peak > 0).map((leaver) => task(`Copies to replace from ${leaver.node}`, leaver));

@@ -27,7 +27,7 @@ export function services({ count: all, worst }) {
     attached(lag.consumers),
     lag.millis >= 1000 ? topicLink(lag.worst) : "",
   ]);
-  const headings = ["Subscription", "Namespace", ">Behind by", ">Messages", ">Size", ">Out/s", ">Topics behind", ">Consumers", "Longest wait in"];
+  const headings = ["Subscription", "Namespace", ">Behind by", ">Messages", ">Size", ">Out/s", ">Topics with a backlog", ">Consumers", "Longest wait in"];
   const aside = all > worst.length ? `the ${worst.length} furthest behind, of ${count(all)}` : `${counted(all, "subscription name")}, each over all its topics`;
   return panel("services", "Services", aside, table(headings, rows, "No topic has a subscription yet."));
 }

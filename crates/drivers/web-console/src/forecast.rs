@@ -23,8 +23,14 @@ impl Forecast {
 
     /// `None` if nothing has been done lately.
     pub fn seconds_left(&self) -> Option<f64> {
+        self.seconds_for(self.0.back()?.1, Duration::ZERO)
+    }
+
+    /// How long so much more work will take. `None` too if the work has been watched for less than `at_least`.
+    pub fn seconds_for(&self, work: u64, at_least: Duration) -> Option<f64> {
         let (&(then, before), &(now, left)) = self.0.front().zip(self.0.back())?;
-        (left < before).then(|| (now - then).as_secs_f64() * left as f64 / (before - left) as f64)
+        (left < before && now - then >= at_least)
+            .then(|| (now - then).as_secs_f64() * work as f64 / (before - left) as f64)
     }
 }
 

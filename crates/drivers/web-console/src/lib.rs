@@ -4,6 +4,7 @@
 //! node's `/metrics` and every broker's bulletin. That runs on a thread of its own, asks no lane
 //! anything, and costs the same for any number of topics or viewers. The console only reads.
 
+mod absences;
 mod bulletin;
 mod console;
 mod forecast;

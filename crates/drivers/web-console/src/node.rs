@@ -1,22 +1,23 @@
-//! A broker or a storage node, as the last visits found it.
+//! A node of any role, as the last visits found it.
 
 use std::time::{Duration, Instant};
 
 use ledger::Incarnation;
+pub use records::Role;
+use transport::build::Build;
 use transport::call::Connection;
 
 use crate::bulletin::Bulletin;
+use crate::forecast::Forecast;
 use crate::sample::{Histogram, Sample};
 use crate::visit::Visit;
 
 /// Every generation that closes is behind for a moment, until its holders have compared it with their index.
 const SETTLING: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
-    Broker,
-    Storage,
-}
+/// Files grow in steps, so a shorter look says little about their pace.
+const GROWTH_SEEN_FOR: Duration = Duration::from_secs(10);
+const FILLING_FROM: f64 = 0.75;
+const FILLING_WITHIN: Duration = Duration::from_secs(900);
 
 #[derive(Default)]
 pub struct Node {
@@ -29,6 +30,8 @@ pub struct Node {
     now: Option<(Instant, Sample)>,
     then: Option<(Instant, Sample)>,
     level_at: Option<Instant>,
+    /// It falls as a storage node's files grow.
+    filling: Forecast,
 }
 
 impl Node {
@@ -52,11 +55,45 @@ impl Node {
         if sample.get("storage_generations_behind") == Some(0.0) {
             self.level_at = Some(at);
         }
+        if let Some(stored) = sample.get("storage_stored_bytes") {
+            self.filling.note(at, u64::MAX - stored as u64);
+        }
         self.then = self.now.replace((at, sample));
     }
 
     pub fn gauge(&self, name: &str) -> Option<u64> {
         Some(self.now.as_ref()?.1.get(name)? as u64)
+    }
+
+    pub fn build(&self) -> Option<&Build> {
+        self.now.as_ref()?.1.build.as_ref()
+    }
+
+    /// How much more a storage node can take before it is full. One of release 0.1.0 does not tell its reserve.
+    pub fn usable_bytes(&self) -> Option<u64> {
+        let is_full = self.gauge("storage_full") == Some(1);
+        is_full
+            .then_some(0)
+            .or_else(|| self.gauge("storage_usable_bytes"))
+            .or_else(|| self.gauge("storage_free_bytes"))
+    }
+
+    /// The share of a storage node's room that is taken. It is 1 once the node is full.
+    pub fn fullness(&self) -> Option<f64> {
+        let (stored, usable) = (self.gauge("storage_stored_bytes")? as f64, self.usable_bytes()? as f64);
+        Some(if usable == 0.0 { 1.0 } else { stored / (stored + usable) })
+    }
+
+    /// When a storage node will be full, if its files go on growing as they have lately.
+    pub fn seconds_until_full(&self) -> Option<f64> {
+        self.filling.seconds_for(self.usable_bytes().filter(|&usable| usable > 0)?, GROWTH_SEEN_FOR)
+    }
+
+    /// Whether a storage node is not full yet, but somebody should make room now.
+    pub fn is_filling(&self) -> bool {
+        self.usable_bytes() > Some(0)
+            && (self.fullness() >= Some(FILLING_FROM)
+                || self.seconds_until_full().is_some_and(|seconds| seconds < FILLING_WITHIN.as_secs_f64()))
     }
 
     /// The closed generations of which a storage node lacks something.

@@ -3,14 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ledger::{NodeName, StorageState};
+use ledger::{Level, NodeName, StorageState};
 use serde_json::{Value, json};
 use topics::TopTen;
 use topics::census::Lag;
 use transport::Clock;
+use transport::build::Build;
 
 use crate::node::{Node, Role};
-use crate::survey::{PUBLISH_TIME, Survey};
+use crate::survey::{PUBLISH_TIME, PULLED, Survey};
 use crate::takeovers::Summary;
 use crate::verdict::Concern;
 
@@ -23,9 +24,10 @@ impl Survey {
         let leaders = self.all(Role::Broker).map(|(_, node)| &node.bulletin.leaders);
         let leavers = self.repair.leavers.iter().filter_map(|(name, leaver)| {
             let (left, seconds) = (leaver.generations.as_ref()?.len(), leaver.forecast.seconds_left());
-            Some(json!({ "node": name, "left": left, "peak": leaver.peak, "seconds": seconds }))
+            Some(json!({ "node": name, "left": left, "peak": leaver.peak, "hasBegun": leaver.has_begun, "seconds": seconds }))
         });
         let (zones, seconds) = (self.zones(), self.repair.forecast.seconds_left());
+        let level = self.records.level.unwrap_or(Level::ONE).number();
         json!({
             "servedBy": broker,
             "at": Clock::start().now().wall,
@@ -40,13 +42,17 @@ impl Survey {
             "history": self.history,
             "brokers": self.all(Role::Broker).map(|(name, node)| self.broker(name, node)).collect::<Value>(),
             "storage": self.all(Role::Storage).map(|(name, node)| self.storage(name, node)).collect::<Value>(),
+            "members": self.all(Role::Meta).map(|(name, node)| member(name, node)).collect::<Value>(),
+            "gateways": self.all(Role::Gateway).map(|(name, node)| gateway(name, node)).collect::<Value>(),
+            "level": level,
+            "upgrade": Build::upgrade_advice(level, self.wanted().map(|(.., node)| node.build())),
             "leaders": leaders.fold(TopTen::default(), TopTen::merged),
             "services": self.services(),
             "zones": { "each": zones.as_ref().ok(), "shortfall": zones.as_ref().err() },
             "repair": {
                 "leavers": leavers.collect::<Value>(),
                 "fetching": { "left": self.repair.fetching, "peak": self.repair.fetching_peak, "seconds": seconds },
-                "bytes": self.total_rate(Role::Storage, "storage_pulled_bytes_total"),
+                "bytes": self.total_rate(Role::Storage, PULLED),
             },
             "takeovers": takeovers,
         })
@@ -69,8 +75,8 @@ impl Survey {
     fn broker(&self, name: &NodeName, node: &Node) -> Value {
         let state = match node.gauge("broker_ready") {
             _ if node.is_silent => "silent",
-            _ if self.records.brokers[name].leaving => "leaving",
-            _ if !node.bulletin.alerts.is_empty() => "stuck",
+            _ if self.records.brokers.get(name).is_some_and(|record| record.leaving) => "leaving",
+            _ if !node.bulletin.alerts.is_empty() => "held up",
             Some(1) if node.gauge("broker_throttled_clients") > Some(0) => "overloaded",
             Some(1) => "up",
             Some(_) => "not ready",
@@ -79,6 +85,7 @@ impl Survey {
         json!({
             "name": name,
             "state": state,
+            "build": node.build(),
             "shards": node.gauge("broker_shards"),
             "published": node.rate("broker_published_messages_total"),
             "delivered": node.rate("broker_delivered_messages_total"),
@@ -95,20 +102,51 @@ impl Survey {
             _ if record.state == StorageState::Draining => "draining",
             _ if node.gauge("storage_full") == Some(1) => "full",
             Some(1) if node.behind() > 0 => "repairing",
+            Some(1) if node.is_filling() => "filling",
             Some(1) => "up",
             Some(_) => "catching up",
             None => "unknown",
         };
-        let (stored, free) = (node.gauge("storage_stored_bytes"), node.gauge("storage_free_bytes"));
         json!({
             "name": name,
             "state": state,
+            "build": node.build(),
             "rack": record.rack,
             "entries": node.rate("storage_entries_appended_total"),
             "bytes": node.rate("storage_appended_bytes_total"),
             "p99": node.histogram("storage_journal_sync_seconds").quantile(0.99),
-            "storedBytes": stored,
-            "load": stored.zip(free).map(|(stored, free)| stored as f64 / (stored as f64 + free as f64)),
+            "storedBytes": node.gauge("storage_stored_bytes"),
+            "usableBytes": node.usable_bytes(),
+            "secondsUntilFull": node.seconds_until_full(),
+            "load": node.fullness(),
         })
+    }
+}
+
+fn member(name: &NodeName, node: &Node) -> Value {
+    json!({
+        "name": name,
+        "state": readiness(node, "meta_ready"),
+        "build": node.build(),
+        "leads": node.gauge("meta_leader") == Some(1),
+        "databaseBytes": node.gauge("meta_database_bytes"),
+    })
+}
+
+fn gateway(name: &NodeName, node: &Node) -> Value {
+    json!({
+        "name": name,
+        "state": readiness(node, "gateway_ready"),
+        "build": node.build(),
+        "brokers": node.gauge("gateway_brokers"),
+    })
+}
+
+fn readiness(node: &Node, gauge: &str) -> &'static str {
+    match node.gauge(gauge) {
+        _ if node.is_silent => "silent",
+        Some(1) => "up",
+        Some(_) => "not ready",
+        None => "unknown",
     }
 }

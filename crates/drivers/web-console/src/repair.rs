@@ -31,6 +31,8 @@ pub struct Leaver {
     pub peak: usize,
     pub forecast: Forecast,
     pub is_unreachable: bool,
+    /// Until then, its generations become fewer only by being trimmed, which says nothing of when repair will end.
+    pub has_begun: bool,
     asked_at: Option<Instant>,
 }
 
@@ -40,7 +42,7 @@ impl Repair {
         &mut self,
         store: &Client,
         records: &Records,
-        fetching: u64,
+        (fetching, is_copying): (u64, bool),
         nodes: &BTreeMap<(Role, NodeName), Node>,
     ) {
         self.fetching = fetching;
@@ -52,7 +54,8 @@ impl Repair {
             let is_unreachable = record.state == StorageState::Lost
                 || nodes.get(&(Role::Storage, name.clone())).is_none_or(|node| node.is_silent);
             if is_unreachable || record.state != StorageState::Active {
-                let leaver = Leaver { is_unreachable, ..earlier.remove(name).unwrap_or_default() };
+                let mut leaver = Leaver { is_unreachable, ..earlier.remove(name).unwrap_or_default() };
+                leaver.has_begun |= is_copying || record.state != StorageState::Active;
                 self.leavers.insert(name.clone(), leaver);
             }
         }
@@ -62,6 +65,9 @@ impl Repair {
         {
             leaver.asked_at = Some(Instant::now());
             if let Ok(Ok(generations)) = timeout(ETCD_PATIENCE, seats::generations_of(store, name)).await {
+                if !leaver.has_begun {
+                    (leaver.forecast, leaver.peak) = Default::default();
+                }
                 leaver.forecast.note(Instant::now(), generations.len() as u64);
                 leaver.peak = leaver.peak.max(generations.len());
                 // A seat in an open generation is about to be one in a closed generation.

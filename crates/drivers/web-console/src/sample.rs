@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use transport::build::Build;
+
 #[derive(Default)]
 pub struct Sample {
+    pub build: Option<Build>,
     values: BTreeMap<String, f64>,
     /// Each histogram's cumulative counts, by upper bound in microseconds.
     histograms: BTreeMap<String, BTreeMap<u64, f64>>,
@@ -15,7 +18,7 @@ pub struct Histogram(BTreeMap<u64, f64>);
 
 impl Sample {
     pub fn parse(page: &str) -> Self {
-        let mut sample = Self::default();
+        let mut sample = Self { build: Build::parse(page), ..Self::default() };
         for (name, value) in transport::status::series(page) {
             let Some(name) = name.strip_prefix("ledgerline_") else { continue };
             if let Some((name, bound)) = name.split_once("_bucket{le=\"") {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::{NodeName, Replication, Seat, WallTime};
+use ledger::{NodeName, Replication, Seat, StorageState, WallTime};
 use serde::Serialize;
 use transport::Clock;
 
@@ -12,6 +12,7 @@ use crate::sample::Histogram;
 use crate::watched::Records;
 
 pub const PUBLISH_TIME: &str = "broker_publish_seconds";
+pub const PULLED: &str = "storage_pulled_bytes_total";
 
 /// One point of the charts.
 #[derive(Serialize)]
@@ -55,6 +56,18 @@ impl Survey {
 
     pub fn all(&self, role: Role) -> impl Iterator<Item = (&NodeName, &Node)> {
         self.nodes.iter().filter(move |((its, _), _)| *its == role).map(|((_, name), node)| (name, node))
+    }
+
+    /// Every node but those that have been declared lost.
+    pub fn wanted(&self) -> impl Iterator<Item = (&NodeName, &Node)> {
+        let nodes =
+            self.nodes.iter().filter(|((role, name), _)| *role != Role::Storage || !self.is_lost(name));
+        nodes.map(|((_, name), node)| (name, node))
+    }
+
+    /// Whether the storage node has been declared lost.
+    pub fn is_lost(&self, name: &NodeName) -> bool {
+        self.records.storage[name].state == StorageState::Lost
     }
 
     pub fn is_silent(&self, role: Role, name: &NodeName) -> bool {

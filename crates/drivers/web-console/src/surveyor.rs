@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use crate::Console;
 use crate::lock::lock;
 use crate::node::{Node, Role};
-use crate::survey::Survey;
+use crate::survey::{PULLED, Survey};
 use crate::visit::{Visit, visit};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -69,7 +69,8 @@ impl Console {
                 }
             }
             let fetching = survey.all(Role::Storage).map(|(_, node)| node.behind()).sum();
-            survey.repair.follow(store, &survey.records, fetching, &survey.nodes).await;
+            let is_copying = survey.total_rate(Role::Storage, PULLED) > Some(0.0);
+            survey.repair.follow(store, &survey.records, (fetching, is_copying), &survey.nodes).await;
             survey.history.extend(survey.moment());
             survey.history.drain(..survey.history.len().saturating_sub(MOMENTS_KEPT));
             let takeovers = lock(&self.takeovers).summaries();
@@ -96,8 +97,13 @@ impl Survey {
             let host = record.address.rsplit_once(':').map_or("", |(host, _)| host);
             ((Role::Storage, name.clone()), record.incarnation, format!("{host}:{}", record.http_port))
         });
+        // A broker that has lost its lease is still visited, since it may only be cut off from etcd.
+        let is_listed =
+            |(role, name): &(_, _)| *role == Role::Broker && self.records.brokers.contains_key(name);
+        let others = self.records.roster.iter().filter(|(id, _)| !is_listed(id));
+        let others = others.map(|(id, address)| (id.clone(), Incarnation::default(), address.to_string()));
         let mut earlier = std::mem::take(&mut self.nodes);
-        for (id, incarnation, address) in brokers.chain(storage) {
+        for (id, incarnation, address) in brokers.chain(storage).chain(others) {
             let known = earlier.remove(&id).filter(|node| node.incarnation == incarnation);
             let node =
                 self.nodes.entry(id.clone()).or_insert(known.unwrap_or_else(|| Node::new(incarnation)));

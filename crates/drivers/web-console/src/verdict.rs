@@ -3,21 +3,23 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Key, NodeName, Seat, StorageState};
+use bytesize::ByteSize;
+use ledger::{Key, Seat};
 use serde::Serialize;
 
 use crate::node::{Node, Role};
 use crate::survey::Survey;
-use crate::words::{counted, listed, sentence};
+use crate::words::{counted, listed, roughly, sentence};
 
 /// From the least to the worst. The page has a headline for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Concern {
-    /// Worth knowing, and no threat to any data.
     Safe,
     /// The cluster keeps one copy by design.
     Single,
+    /// No data is at risk, but a node is down or a disk is filling.
+    Attention,
     Unknown,
     /// Some data has fewer copies than it should.
     Reduced,
@@ -34,7 +36,7 @@ pub struct Finding {
     pub advice: String,
 }
 
-fn finding(concern: Concern, what: impl Into<String>, advice: impl Into<String>) -> Finding {
+pub fn finding(concern: Concern, what: impl Into<String>, advice: impl Into<String>) -> Finding {
     Finding { concern, what: what.into(), advice: advice.into() }
 }
 
@@ -43,8 +45,9 @@ impl Survey {
     pub fn findings(&self) -> Vec<Finding> {
         let mut findings: Vec<_> = self.stuck_shards().chain(self.absent_nodes()).collect();
         findings.extend(self.running_nodes());
-        findings
-            .extend([self.coinciding_absences(), self.thin_writes(), self.ownerless()].into_iter().flatten());
+        let others = [self.coinciding_absences(), self.thin_writes(), self.filling_disks()];
+        let roles = [self.absent_members(), self.absent_brokers(), self.absent_gateways()];
+        findings.extend(others.into_iter().chain(roles).flatten());
         if !self.records.following {
             let advice =
                 "Publishing goes on, but no failover or repair can. Bring back a majority of its members.";
@@ -79,7 +82,7 @@ impl Survey {
         #[rustfmt::skip]
         const KINDS: [(bool, Concern, &str, &str); 3] = [
             (false, Concern::Reduced, "No answer from", "Bring back what you can. After a while, repair makes the missing copies on other nodes."),
-            (false, Concern::Safe, "No answer from", "Every message has all its copies elsewhere."),
+            (false, Concern::Attention, "No answer from", "Every message has all its copies elsewhere."),
             (true, Concern::Reduced, "Declared lost:", "Repair makes those copies again. It needs nodes that have room, and none of them yet."),
         ];
         KINDS.into_iter().filter_map(|(is_lost, concern, what, advice)| {
@@ -87,7 +90,7 @@ impl Survey {
                 let is_spare = leaver.generations.as_ref().is_some_and(Vec::is_empty);
                 leaver.is_unreachable
                     && self.is_lost(name) == is_lost
-                    && is_spare == (concern == Concern::Safe)
+                    && is_spare == (concern == Concern::Attention)
             });
             let held: BTreeSet<_> =
                 alike.clone().flat_map(|(_, leaver)| leaver.generations.iter().flatten()).collect();
@@ -110,7 +113,7 @@ impl Survey {
              "Missing copies are being fetched by", "Nothing to do but wait."),
             (|node| node.gauge("storage_caught_up").is_none() && !node.is_silent, Concern::Unknown,
              "No word yet from", ""),
-            (|node| node.gauge("storage_full") == Some(1), Concern::Safe,
+            (|node| node.gauge("storage_full") == Some(1), Concern::Attention,
              "No room is left on", "Add nodes or space, or shorten the retention."),
         ];
         symptoms.into_iter().filter_map(|(has, concern, what, advice)| {
@@ -147,24 +150,20 @@ impl Survey {
         (thin > 0).then(|| finding(Concern::Reduced, what, advice))
     }
 
-    fn ownerless(&self) -> Option<Finding> {
-        let owners = self.records.shards.values().map(|shard| &shard.owner.name);
-        let orphans = owners.filter(|owner| self.is_silent(Role::Broker, owner)).count();
-        let silent = listed(self.all(Role::Broker).filter(|(_, node)| node.is_silent).map(|(name, _)| name));
-        let what = silent.map(|silent| format!("No answer from {silent}."));
-        if orphans == 0 {
-            return Some(finding(
-                Concern::Safe,
-                what?,
-                "Brokers keep no data, and the others serve every shard.",
-            ));
-        }
-        let advice = format!("Other brokers have yet to take over {}.", counted(orphans as u64, "shard"));
-        Some(finding(Concern::Waiting, what.unwrap_or("A broker has gone.".into()), advice))
-    }
-
-    fn is_lost(&self, name: &NodeName) -> bool {
-        self.records.storage[name].state == StorageState::Lost
+    fn filling_disks(&self) -> Option<Finding> {
+        let filling =
+            || self.all(Role::Storage).filter(|(name, node)| node.is_filling() && !self.is_lost(name));
+        let names = listed(filling().map(|(name, _)| name))?;
+        let least = filling().filter_map(|(_, node)| node.usable_bytes()).min()?;
+        let soonest = filling().filter_map(|(_, node)| node.seconds_until_full()).reduce(f64::min);
+        let when = soonest.map(|seconds| format!(", which lasts about {} at this pace", roughly(seconds)));
+        let what = format!(
+            "Room is running out on {names}: {} is left{}.",
+            ByteSize(least).display().si(),
+            when.unwrap_or_default()
+        );
+        let advice = "Publishes are refused once too few nodes have room. Add nodes or space, or shorten the retention.";
+        Some(finding(Concern::Attention, what, advice))
     }
 }
 
@@ -172,7 +171,7 @@ impl Survey {
 mod tests {
     use std::time::Instant;
 
-    use ledger::{GenerationId, ShardId, StorageRecord};
+    use ledger::{GenerationId, NodeName, ShardId, StorageRecord, StorageState};
 
     use super::*;
     use crate::sample::Sample;
@@ -222,7 +221,7 @@ mod tests {
         assert_eq!(worst(&[Ok(HEALTHY)]), (Concern::Safe, 0));
         assert_eq!(worst(&[Ok(HEALTHY), Ok("")]), (Concern::Unknown, 1));
         assert_eq!(worst(&[Ok(HEALTHY), Err(None)]), (Concern::Reduced, 1));
-        assert_eq!(worst(&[Ok(HEALTHY), Err(Some(&[]))]), (Concern::Safe, 1));
+        assert_eq!(worst(&[Ok(HEALTHY), Err(Some(&[]))]), (Concern::Attention, 1));
         let behind = format!("{HEALTHY}\nledgerline_storage_generations_behind 1");
         assert_eq!(worst(&[Ok(&behind)]), (Concern::Reduced, 1));
     }

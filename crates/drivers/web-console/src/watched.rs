@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledger::{BrokerRecord, NodeName, ShardId, ShardRecord, StorageRecord};
-use records::Change;
+use ledger::{BrokerRecord, Level, NodeName, ShardId, ShardRecord, StorageRecord};
+use records::{Change, Role};
+use smol_str::SmolStr;
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -12,6 +13,10 @@ pub struct Records {
     pub following: bool,
     pub brokers: BTreeMap<NodeName, BrokerRecord>,
     pub storage: BTreeMap<NodeName, StorageRecord>,
+    /// The HTTP addresses of the nodes that ought to run, apart from storage nodes.
+    pub roster: BTreeMap<(Role, NodeName), SmolStr>,
+    /// `None` stands for the first.
+    pub level: Option<Level>,
     pub shards: BTreeMap<ShardId, Arc<ShardRecord>>,
 }
 
@@ -24,8 +29,9 @@ impl Records {
             Change::Broker(name, record) => set(&mut self.brokers, name, record),
             Change::Storage(name, record) => set(&mut self.storage, name, record),
             Change::Shard(shard, record) => drop(self.shards.insert(*shard, record.value.clone().into())),
+            Change::Roster(role, name, address) => set(&mut self.roster, &(*role, name.clone()), address),
+            Change::Level(level) => self.level = Some(*level),
             Change::Moves(_)
-            | Change::Level(_)
             | Change::Retention(..)
             | Change::Unconfirmed(..)
             | Change::Restored(_)
@@ -39,7 +45,7 @@ impl Records {
     }
 }
 
-fn set<T: Clone>(records: &mut BTreeMap<NodeName, T>, name: &NodeName, record: &Option<T>) {
+fn set<K: Clone + Ord, T: Clone>(records: &mut BTreeMap<K, T>, name: &K, record: &Option<T>) {
     match record {
         Some(record) => records.insert(name.clone(), record.clone()),
         None => records.remove(name),

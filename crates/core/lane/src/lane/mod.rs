@@ -597,6 +597,7 @@ impl Lane {
             }
             Change::Growing(topic, partitions) => self.catalogue.set_growing(topic, partitions),
             Change::BusyTopics(lane, busy) => self.lookups.busy_first.hear(&lane, busy),
+            Change::Roster(..) => {}
             Change::AbortedBelow(number) => shards.shared.aborted_below = number,
             Change::Following(following) => cluster.directory.set_following(following, now),
         }

@@ -7,7 +7,7 @@ use ledger::{Level, Versioned};
 use records::{Change, Retention};
 
 use crate::kv::Item;
-use crate::{Error, checksum, key, level, starts};
+use crate::{Error, checksum, key, level, roster, starts};
 
 /// One write to the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ impl Event {
         } else if self.key() == key::MOVES {
             Some(Change::Moves(item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else {
-            None
+            roster::change(self.key(), item)
         })
     }
 }

@@ -17,6 +17,7 @@ pub(crate) mod origin;
 pub mod place;
 pub mod provider_keys;
 pub mod roll_call;
+pub mod roster;
 pub mod seats;
 pub(crate) mod starts;
 

@@ -49,6 +49,8 @@ pub const BUSY: &str = "/ledgerline/live/busy/";
 pub const FLOOR: &str = "/ledgerline/live/busy/lowest-level";
 /// The members that are running, from level 2 on. Earlier builds pass over it, so it is written at any level.
 pub const MEMBERS: &str = "/ledgerline/live/member/";
+/// The members, brokers and gateways that ought to run. Earlier builds pass over it, so it is written at any level.
+pub const ROSTER: &str = "/ledgerline/live/roster/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const TENANTS: &str = "/ledgerline/tenant/";
@@ -368,6 +370,7 @@ mod tests {
             &[BROKERS, PRESENCE, MEMBERS, BUSY, WATCHERS, EDITIONS, LOADS],
             "it ends with the process that wrote it",
         ),
+        (&[ROSTER], "the nodes that run enter themselves again"),
         (&[PROVIDER_KEYS], "the brokers fetch them again"),
         (&[BACKED_UP], "only a metric shows it, and the keeper finds it in the bucket"),
         (&[MOVES], "the balancer plans afresh"),

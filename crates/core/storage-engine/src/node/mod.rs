@@ -321,6 +321,7 @@ impl Node {
             stored_bytes: self.journal.file_bytes() + self.watermarks.file_bytes(),
             journal_backlog_bytes: self.journal.backlog_bytes(),
             free_bytes: self.space.free_bytes(),
+            usable_bytes: self.space.usable_bytes(),
             full: self.status().room < Room::Ample,
             ..self.stats
         };

@@ -10,6 +10,7 @@ mod rebuild;
 mod restore;
 mod selection;
 mod status;
+mod surveyed;
 mod up;
 mod upgrade;
 
@@ -29,6 +30,8 @@ pub enum Command {
     Status(status::Args),
     /// Stop the nodes. Their data stays.
     Down(Selection),
+    /// Stop expecting a broker or a gateway that is gone for good.
+    Retire(maintenance::retire::Args),
     /// End a rolling upgrade: let nodes use all that this build can store, and bar earlier builds for good.
     Finalize(maintenance::finalize::Args),
     /// Convert a stopped cluster's data to this build's formats. It can be interrupted and run again.
@@ -51,7 +54,8 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(args) => init::run(&args),
         Command::Up(mut args) => args.selection.locate(context::reach).and_then(|()| up::run(&args)),
-        Command::Status(mut args) => args.selection.locate(context::reach).and_then(|()| status::run(&args)),
+        Command::Status(args) => status::run(args),
+        Command::Retire(args) => maintenance::retire::run(&args),
         Command::Down(mut selection) => selection.locate(context::find).and_then(|()| down::run(&selection)),
         Command::Finalize(args) => maintenance::finalize::run(&args),
         Command::Upgrade(args) => upgrade::run(&args),

@@ -30,6 +30,20 @@ impl Selection {
         Ok(())
     }
 
+    pub fn given_dir(&self) -> Option<PathBuf> {
+        self.given_dir.clone()
+    }
+
+    /// Whether no node was named.
+    pub fn is_whole(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    /// Whether this node was chosen by its own name.
+    pub fn names(&self, node: &Node) -> bool {
+        self.names.contains(&node.name)
+    }
+
     pub fn nodes<'a>(&self, manifest: &'a Manifest) -> Result<Vec<&'a Node>> {
         for name in &self.names {
             let known = manifest.nodes.iter().any(|node| node.answers_to(name));

@@ -1,17 +1,30 @@
 //! `ledgerline cluster status`: one line for each node.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use transport::build::Build;
 
 use super::daemon::Daemon;
 use super::selection::Selection;
+use super::surveyed;
+use crate::context::{self, Context};
 use crate::maintenance::{Access, skip_absent};
 use crate::manifest::{self, Manifest, Node, Role};
+use crate::rest::{self, Client};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     pub selection: Selection,
+    /// A broker's HTTP port, in place of --dir. That broker then says what it sees of every node.
+    #[arg(long, conflicts_with_all = ["given_dir", "names"])]
+    url: Option<String>,
+    /// First wait up to this long, such as 10m, until every node serves and every copy is there. Use it between the steps
+    /// of a rolling restart.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
     /// Print JSON instead of a table.
     #[arg(long)]
     json: bool,
@@ -38,34 +51,28 @@ struct NodeStatus<'a> {
     build: Option<Build>,
 }
 
-/// What a running node's metrics say of its build.
-#[derive(Serialize)]
-struct Build {
-    version: String,
-    commit: String,
-    highest_level: u32,
-    #[serde(skip)]
-    heard_level: u32,
-}
-
-impl Build {
-    fn parse(metrics: &str) -> Option<Self> {
-        let series = || transport::status::series(metrics);
-        let level = |name| series().find(|(found, _)| *found == name).map_or(1, |(_, value)| value as u32);
-        let labels = series().find_map(|(name, _)| name.strip_prefix("ledgerline_build_info"))?;
-        let label = |name| Some(labels.split_once(&format!("{name}=\""))?.1.split_once('"')?.0.to_owned());
-        Some(Self {
-            version: label("version")?,
-            commit: label("commit")?,
-            highest_level: level("ledgerline_level_highest"),
-            heard_level: level("ledgerline_level"),
-        })
-    }
-}
-
 const READY: &str = "ready";
 
-pub fn run(Args { selection, json }: &Args) -> Result<()> {
+/// The state of a storage node whose disk has been declared lost. It is not expected to run.
+const FORGOTTEN: &str = "forgotten";
+
+pub fn run(Args { mut selection, url, wait, json }: Args) -> Result<()> {
+    let cluster = match selection.given_dir() {
+        None => rest::locate(url, None, Vec::new())?,
+        dir => context::reach(Context { dir, ..Context::default() })?,
+    };
+    if let Some(patience) = wait {
+        surveyed::await_calm(&Client::of(&cluster)?, patience)?;
+    }
+    let Some(dir) = cluster.dir.clone() else {
+        ensure!(selection.is_whole(), "single nodes can be named only with --dir");
+        return surveyed::show(&Client::of(&cluster)?, json);
+    };
+    selection.dir = dir;
+    ask_each(&selection, json)
+}
+
+fn ask_each(selection: &Selection, json: bool) -> Result<()> {
     let manifest = Manifest::read(&selection.dir)?;
     let nodes: Vec<_> = selection.nodes(&manifest)?.into_iter().map(|node| ask(selection, node)).collect();
     let hearers =
@@ -73,17 +80,29 @@ pub fn run(Args { selection, json }: &Args) -> Result<()> {
     let level = hearers.filter_map(|node| Some(node.build.as_ref()?.heard_level)).max();
     let mut status = Status { service_url: &manifest.service_url, nodes, roll_call: None, level };
     if manifest.nodes.iter().any(|node| node.role == Role::Meta && node.is_ready()) {
-        status.roll_call = match skip_absent::waiting(&Access::at(selection.dir.clone())) {
+        let access = Access::at(selection.dir.clone());
+        let is_suspect = |node: &NodeStatus| node.role == Role::Storage && node.state != READY;
+        if status.nodes.iter().any(is_suspect) {
+            let forgotten = access.forgotten().unwrap_or_default();
+            for node in status
+                .nodes
+                .iter_mut()
+                .filter(|node| is_suspect(node) && forgotten.contains(&node.name.into()))
+            {
+                (node.state, node.obstacle) = (FORGOTTEN, None);
+            }
+        }
+        status.roll_call = match skip_absent::waiting(&access) {
             Ok(advice) => advice.map(|advice| format!("Waiting: {advice}.")),
             Err(error) => Some(format!("Whether a roll call is waiting is unknown: {error}.")),
         };
     }
-    if *json {
+    if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         print(&status);
     }
-    let unready = status.nodes.iter().filter(|node| node.state != READY).count();
+    let unready = status.nodes.iter().filter(|node| ![READY, FORGOTTEN].contains(&node.state)).count();
     ensure!(unready == 0, "{unready} node(s) not ready; see {}/NODE/log", selection.dir.display());
     Ok(())
 }
@@ -113,8 +132,7 @@ fn print(status: &Status) {
     println!("{:<12} {:<10} {:<8} {:<24} METRICS", "NODE", "STATE", "PID", "BUILD");
     for NodeStatus { name, state, pid, metrics_url, obstacle, build, .. } in &status.nodes {
         let pid = pid.map_or_else(|| "-".to_owned(), |pid| pid.to_string());
-        let build =
-            build.as_ref().map_or_else(|| "-".to_owned(), |it| format!("{}+{}", it.version, it.commit));
+        let build = build.as_ref().map_or_else(|| "-".to_owned(), Build::to_string);
         println!("{name:<12} {state:<10} {pid:<8} {build:<24} {metrics_url}");
         if let Some(obstacle) = obstacle {
             println!("  {obstacle}");
@@ -122,25 +140,13 @@ fn print(status: &Status) {
     }
     println!("Service URL: {}", status.service_url);
     if let Some(level) = status.level {
-        println!("Level: {level}{}", upgrade_advice(level, &status.nodes));
+        let advice = Build::upgrade_advice(
+            level,
+            status.nodes.iter().filter(|node| node.state != FORGOTTEN).map(|node| node.build.as_ref()),
+        );
+        println!("Level: {level}{}", advice.map(|advice| format!(". {advice}")).unwrap_or_default());
     }
     if let Some(roll_call) = &status.roll_call {
         println!("{roll_call}");
-    }
-}
-
-/// What follows the level, while some node knows a higher one.
-fn upgrade_advice(level: u32, nodes: &[NodeStatus]) -> String {
-    let knows = |node: &NodeStatus| node.build.as_ref().map(|build| build.highest_level);
-    let Some(highest) = nodes.iter().filter_map(knows).max().filter(|&highest| highest > level) else {
-        return String::new();
-    };
-    match nodes.iter().filter(|node| knows(node) != Some(highest)).count() {
-        0 => format!(
-            ". These nodes all know level {highest}; end the upgrade with `ledgerline cluster finalize`."
-        ),
-        behind => format!(
-            ". An upgrade to level {highest} is under way, and {behind} node(s) have yet to run its build."
-        ),
     }
 }

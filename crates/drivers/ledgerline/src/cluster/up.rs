@@ -9,6 +9,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::daemon::Daemon;
 use super::selection::Selection;
+use crate::maintenance::Access;
 use crate::manifest::{Manifest, Node, Role};
 use crate::waiting::Waiting;
 
@@ -35,7 +36,21 @@ enum Binary {
 pub fn run(Args { selection, binary }: &Args) -> Result<()> {
     let mut manifest = Manifest::read(&selection.dir)?;
     choose_binary(&mut manifest, selection, *binary)?;
-    start(&selection.dir, &selection.nodes(&manifest)?)?;
+    let (members, mut others): (Vec<_>, Vec<_>) =
+        selection.nodes(&manifest)?.into_iter().partition(|node| node.role == Role::Meta);
+    start(&selection.dir, &members)?;
+    if others.iter().any(|node| node.role == Role::Storage && !selection.names(node))
+        && manifest.nodes.iter().any(|node| node.role == Role::Meta && node.is_ready())
+    {
+        // A forgotten node does no harm if it runs, so in doubt it is started.
+        let forgotten = Access::at(selection.dir.clone()).forgotten().unwrap_or_default();
+        for node in others
+            .extract_if(.., |node| forgotten.contains(&node.name.as_str().into()) && !selection.names(node))
+        {
+            println!("{0} is forgotten, and stays down; `cluster up {0}` starts it all the same", node.name);
+        }
+    }
+    start(&selection.dir, &others)?;
     println!("Service URL: {}", manifest.service_url);
     Ok(())
 }

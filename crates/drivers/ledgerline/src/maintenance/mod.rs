@@ -11,6 +11,7 @@ pub mod forget;
 mod rebuildable;
 mod reliance;
 pub mod retention;
+pub mod retire;
 pub mod skip_absent;
 mod spread;
 pub mod verify;
@@ -19,7 +20,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
-use ledger::{Revision, StorageRecord};
+use ledger::{NodeName, Revision, StorageRecord, StorageState};
 use metadata::{Client, Copies};
 use transport::call;
 use transport::pool::Pool;
@@ -55,24 +56,15 @@ impl Access {
         Context { dir: self.dir.clone(), etcd: self.etcd.clone(), ..Context::default() }
     }
 
-    pub fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        let urls = self.urls()?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let etcd = tokio::select! {
-                etcd = tokio::time::timeout(CONNECT_PATIENCE, Client::connect(&urls, None)) => etcd.ok(),
-                Some(mistake) = find_mistake(&urls) => bail!(mistake),
-            };
-            let etcd =
-                etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??;
-            audit::reporting(&etcd, command(etcd.clone())).await?;
-            if etcd.catalogue_written() != Revision::ABSENT {
-                let copies = Copies::follow(&etcd);
-                tokio::time::timeout(CONNECT_PATIENCE, copies.cover(etcd.catalogue_written()))
-                    .await
-                    .ok()
-                    .context(Copies::NOT_SAVED)?;
-            }
-            Ok(())
+    pub fn run<T>(&self, command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        run_at(&self.urls()?, command)
+    }
+
+    /// The storage nodes that have been declared lost.
+    pub fn forgotten(&self) -> Result<Vec<NodeName>> {
+        self.run(async |etcd| {
+            let nodes = metadata::cluster::storage_nodes(&etcd).await?.into_iter();
+            Ok(nodes.filter(|(_, node)| node.state == StorageState::Lost).map(|(name, _)| name).collect())
         })
     }
 
@@ -87,6 +79,35 @@ impl Access {
         let url = |host: Option<&str>, port| format!("http://{}:{port}", host.unwrap_or("127.0.0.1"));
         Ok(members.filter_map(|node| Some(url(node.host.as_deref(), *node.ports.first()?))).collect())
     }
+}
+
+/// The URLs of the running brokers' HTTP ports, as these members list them.
+pub fn broker_urls(members: &[String]) -> Result<Vec<String>> {
+    run_at(members, async |etcd| {
+        let brokers = metadata::cluster::brokers(&etcd).await?;
+        anyhow::ensure!(!brokers.is_empty(), "nothing was changed: this takes a broker, and none is running");
+        Ok(brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect())
+    })
+}
+
+fn run_at<T>(urls: &[String], command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let etcd = tokio::select! {
+            etcd = tokio::time::timeout(CONNECT_PATIENCE, Client::connect(urls, None)) => etcd.ok(),
+            Some(mistake) = find_mistake(urls) => bail!(mistake),
+        };
+        let etcd =
+            etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??;
+        let outcome = audit::reporting(&etcd, command(etcd.clone())).await?;
+        if etcd.catalogue_written() != Revision::ABSENT {
+            let copies = Copies::follow(&etcd);
+            tokio::time::timeout(CONNECT_PATIENCE, copies.cover(etcd.catalogue_written()))
+                .await
+                .ok()
+                .context(Copies::NOT_SAVED)?;
+        }
+        Ok(outcome)
+    })
 }
 
 /// Why none of these can ever be reached as etcd's client port. If they may only be down, it says so and gives `None`.
@@ -118,8 +139,13 @@ async fn storage_node(etcd: &Client, name: &str) -> Result<StorageRecord> {
 
 /// Asks whether a storage node's process runs. One that is not ready yet, or that refuses us, does.
 async fn check_liveness(node: &StorageRecord) -> Liveness {
+    check_liveness_at(&http_address(node)).await
+}
+
+/// The same for a node of any role, by its HTTP port.
+async fn check_liveness_at(address: &str) -> Liveness {
     // Only a new connection can be refused, which is what tells a dead node from a silent one.
-    match call::get(&format!("http://{}/ready", http_address(node)), LIVENESS_PATIENCE).await {
+    match call::get(&format!("http://{address}/ready"), LIVENESS_PATIENCE).await {
         Ok(_) | Err(call::Error::Status(_)) => Liveness::Answers,
         Err(call::Error::Refused) => Liveness::Stopped,
         Err(call::Error::TooLong | call::Error::Other(_)) => Liveness::Silent,

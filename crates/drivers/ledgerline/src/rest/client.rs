@@ -38,10 +38,19 @@ impl Client {
         self.call(Method::DELETE, path, Value::Null)
     }
 
+    /// What the console's first page shows.
+    pub fn overview(&self) -> Result<Value> {
+        self.call_under("console", Method::GET, "overview", Value::Null)
+    }
+
     fn call(&self, method: Method, path: &str, body: Value) -> Result<Value> {
+        self.call_under("admin/v2", method, path, body)
+    }
+
+    fn call_under(&self, root: &str, method: Method, path: &str, body: Value) -> Result<Value> {
         let body = if body.is_null() { String::new() } else { body.to_string() };
         for url in &self.urls {
-            let uri = format!("{}/admin/v2/{path}", url.trim_end_matches('/'));
+            let uri = format!("{}/{root}/{path}", url.trim_end_matches('/'));
             let send = |uri: &str| {
                 let mut request = Request::builder()
                     .method(&method)

@@ -3,7 +3,7 @@
 mod client;
 pub mod feeds;
 pub mod namespaces;
-mod output;
+pub mod output;
 pub mod subscriptions;
 pub mod tenants;
 pub mod topics;
@@ -46,28 +46,40 @@ impl<Verb: clap::Subcommand> Args<Verb> {
             self.url.is_none() || self.dir.is_none(),
             "--url and --dir each name a cluster; give one of them"
         );
-        let inherited =
-            env::var("LEDGERLINE_ADMIN_URL").ok().filter(|_| self.dir.is_none() && !context::is_chosen());
-        let flags = Context {
-            dir: self.dir,
-            admin_url: Vec::from_iter(self.url.or(inherited)),
-            ..Context::default()
-        };
-        let urls = match context::reach_as_client(flags)? {
-            Context { admin_url, .. } if !admin_url.is_empty() => admin_url,
+        let Shown { json, text } =
+            carry_out(self.verb, &Client::of(&locate(self.url, self.dir, Vec::new())?)?)?;
+        output::print(&if self.json { format!("{json:#}") } else { text })
+    }
+}
+
+/// Finds the cluster that a command's flags, the environment or the context name, and installs a client's credentials.
+pub fn locate(url: Option<String>, dir: Option<PathBuf>, etcd: Vec<String>) -> Result<Context> {
+    let is_unnamed = dir.is_none() && etcd.is_empty() && !context::is_chosen();
+    let inherited = env::var("LEDGERLINE_ADMIN_URL").ok().filter(|_| is_unnamed);
+    context::reach_as_client(Context {
+        dir,
+        etcd,
+        admin_url: Vec::from_iter(url.or(inherited)),
+        ..Context::default()
+    })
+}
+
+impl Client {
+    /// The client of a cluster that has been [located](locate).
+    pub fn of(cluster: &Context) -> Result<Self> {
+        let urls = match cluster {
+            Context { admin_url, .. } if !admin_url.is_empty() => admin_url.clone(),
             Context { dir: Some(dir), .. } => {
-                let brokers =
-                    Manifest::read(&dir)?.nodes.into_iter().filter(|node| node.role == Role::Broker);
+                let brokers = Manifest::read(dir)?.nodes.into_iter().filter(|node| node.role == Role::Broker);
                 brokers.map(|node| node.ready_url.trim_end_matches("/ready").to_owned()).collect()
             }
+            Context { etcd, .. } if !etcd.is_empty() => crate::maintenance::broker_urls(etcd)?,
             other if other.names_a_cluster() => {
                 bail!("the context has no HTTP port; give it one with `context set --admin-url`")
             }
             _ => vec![STANDALONE.into()],
         };
-        let urls = urls.iter().map(|url| transport::node_url(url)).collect::<Result<_, _>>()?;
-        let Shown { json, text } = carry_out(self.verb, &Client::new(urls))?;
-        output::print(&if self.json { format!("{json:#}") } else { text })
+        Ok(Self::new(urls.iter().map(|url| transport::node_url(url)).collect::<Result<_, _>>()?))
     }
 }
 

@@ -137,6 +137,11 @@ impl Client {
         self.shared.transactions.load(Ordering::Relaxed)
     }
 
+    /// Whether the store is a file of this process, which is then the cluster's only one.
+    pub fn is_embedded(&self) -> bool {
+        !matches!(self.shared.backend, Backend::Etcd(_))
+    }
+
     /// The names of etcd's members. One that has never started has none yet, and is given by its ID.
     pub async fn member_names(&self) -> Result<Vec<String>, Error> {
         let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(Vec::new()) };

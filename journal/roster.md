@@ -1,0 +1,38 @@
+# Nodes that stay named, and a chart that rolls
+
+**Members, brokers and gateways enter themselves in a roster in etcd, which outlasts their death.** The console visits all that it names. The chart's job waits on that survey between restarts.
+
+## The problem
+
+In a trial in a browser, the console said "All data is safe" in green beside a dead member of etcd, and listed no member at all. A dead broker was named for 8 s, until its lease ended. With two of three dead it said "1 of 2 running". Its disks were green at 84% and full at 86%, since it counted the reserve as free. And the chart restarted nothing, because nothing but a person could tell when the next pod might go.
+
+## Where to remember a node
+
+None of these was timed. The cost is one read of etcd by each node every 30 s.
+
+| Option | Verdict |
+|---|---|
+| Each console remembers the brokers that it has seen | A broker that starts after the death knows nothing, and two consoles disagree. |
+| Infer them from the takeovers, as before | It misses a broker that owned no shard, and forgets when the successors restart. |
+| A record that the survey reads from etcd | It cannot name the dead members just when two of them are dead. |
+| **A record under the prefix that brokers watch** | Each broker has it in memory, with or without etcd. |
+
+Release 0.1.0 passes over unknown keys under that prefix, so the roster is written at level 1 too. It must be, since it is most wanted during an upgrade. A member enters its peers as well, so those that still run 0.1.0 are named from the first restart on. Storage nodes do not copy the roster: after a rebuild the living enter themselves again, and the dead are forgotten.
+
+A clean stop does not remove an entry. A broker that systemd has stopped and cannot start again is as absent as one that crashed. The price is one command, `cluster retire`, for each broker that is removed on purpose.
+
+## How the chart rolls
+
+| Option | Verdict |
+|---|---|
+| `RollingUpdate` | There is a StatefulSet for each zone, and Kubernetes rolls them all at once, so all three members would stop together. |
+| One StatefulSet for each role | A pod could then not be told its zone, and readiness would have to mean "caught up", which a Service must not wait for. |
+| A hook of Helm's | Helm gives up after five minutes, and catching up can take longer. |
+| An operator | It is a second program to run and to upgrade, for a loop of ten lines. |
+| **A plain job, named by a hash of the values** | Helm replaces it at each change, and it keeps no state. |
+
+The job knows nothing of Ledgerline's rules. They are in `cluster status --wait`, which serves systemd and Ansible as well. It wants four surveys in a row without an obstacle, because a survey keeps a node's last answer until a visit has failed.
+
+## The drill
+
+`make drills DRILLS=upgrade` goes forward, back, forward and finalizes. A report has only its worst stall, so each step has a load of its own, and only the step in which brokers of 0.1.0 stop may stall for 3 s.
