@@ -20,6 +20,12 @@ service:
   type: ClusterIP
   annotations: {}
 
+# After a change, a job restarts the pods one at a time. Without it, delete them yourself. It never finalizes an upgrade.
+roll:
+  enabled: true
+  # How long it waits for the cluster to settle before each restart. Then it fails, and Kubernetes runs it again.
+  patience: 1h
+
 # Empty for the default class. It must bind a volume in its pod's zone (WaitForFirstConsumer).
 storageClass: ""
 

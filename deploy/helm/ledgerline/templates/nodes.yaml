@@ -34,7 +34,7 @@ spec:
   replicas: {{ $values.perZone | default 1 }}
   # No node is ready until others run.
   podManagementPolicy: Parallel
-  # Kubernetes would restart a node of every zone at once. See docs/operate/upgrade.md.
+  # Kubernetes would restart a node of every zone at once, so the job in roll.yaml restarts them.
   updateStrategy:
     type: OnDelete
   selector:
