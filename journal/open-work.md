@@ -68,5 +68,5 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - [The queue of receipts](the-steps-of-a-send.md) owns three of the five mechanisms that hold one back.
 - The workarounds for deliveries, acks and a consumer's admission are not yet behind one hook each. Nobody has switched each workaround off under Go 0.22 and Java 5 to see whether it is still needed.
 - The private terms have not been given the field's words.
-- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it. It also met two faults: `cluster init --credentials` accepts a vault without the nodes' host, and `topics compaction` shows 0 B before the first pass.
+- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it.
 - The optimisation profile is stale.

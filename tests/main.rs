@@ -40,6 +40,7 @@ mod scenarios {
     mod slow_links;
     mod standalone;
     mod syncs;
+    mod terminal;
     mod two_histories;
     mod web_pages;
 }

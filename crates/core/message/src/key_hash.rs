@@ -16,6 +16,11 @@ pub fn key_hash(mut key: &[u8]) -> u32 {
     murmur3::murmur3_32(&mut key, 0).expect("reading a slice cannot fail") & 0x7fff_ffff
 }
 
+/// The hash by which Java's and Go's clients choose a key's partition.
+pub fn java_hash(key: &str) -> u32 {
+    key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into())) & 0x7fff_ffff
+}
+
 /// The key's slot, which the range of one Key_Shared consumer contains.
 pub fn key_slot(key: &[u8]) -> u16 {
     (key_hash(key) % KEY_SLOTS) as u16

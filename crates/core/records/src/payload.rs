@@ -32,6 +32,27 @@ pub fn decode(schema: &Schema, payload: &[u8]) -> Result<Value, String> {
     }
 }
 
+/// Does what [`decode`] does, for many payloads of one schema.
+pub struct Decoder {
+    schema: Schema,
+    avro: Option<avro::Reader>,
+}
+
+impl Decoder {
+    /// Some of its memory is never freed, so it suits a command that meets a few schemas, and not a broker.
+    pub fn lasting(schema: Schema) -> Self {
+        let avro = (schema.kind_name() == "AVRO").then(|| avro::Reader::lasting(&schema.definition).ok());
+        Self { avro: avro.flatten(), schema }
+    }
+
+    /// The error says why the payload does not fit.
+    pub fn decode(&self, payload: &[u8]) -> Result<Value, String> {
+        let Some(avro) = &self.avro else { return decode(&self.schema, payload) };
+        let input = &mut Input::new(payload);
+        ended(avro.read(input)?, input)
+    }
+}
+
 fn decode_as(kind: &str, definition: &[u8], payload: &[u8]) -> Result<Value, String> {
     let input = &mut Input::new(payload);
     let value = match kind {
@@ -56,6 +77,10 @@ fn decode_as(kind: &str, definition: &[u8], payload: &[u8]) -> Result<Value, Str
         }
         _ => return Ok(hex(payload).into()),
     };
+    ended(value, input)
+}
+
+fn ended(value: Value, input: &Input) -> Result<Value, String> {
     if input.rest.is_empty() { Ok(value) } else { Err(format!("{} bytes are left over", input.rest.len())) }
 }
 

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use serde_json::json;
-use topics::admin::Verb;
+use topics::admin::{TopicReport, Verb};
 
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
@@ -29,11 +29,14 @@ pub async fn status(api: Api, names: Names) -> Answer {
     } else {
         "SUCCESS"
     };
+    let uncompacted = |report: &TopicReport| {
+        report.compaction.map_or_else(|| report.ledgers.iter().map(|it| it.bytes).sum(), |it| it.uncompacted_bytes)
+    };
     Ok(Json(json!({
         "status": status,
         "lastError": "",
         "tableMessages": begun.iter().map(|each| each.messages).sum::<u64>(),
         "tableSize": begun.iter().map(|each| each.bytes).sum::<u64>(),
-        "uncompactedSize": begun.iter().map(|each| each.uncompacted_bytes).sum::<u64>(),
+        "uncompactedSize": reports.iter().map(uncompacted).sum::<u64>(),
     })))
 }

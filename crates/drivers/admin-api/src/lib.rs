@@ -48,7 +48,7 @@ pub use self::api::{Api, Broker};
 pub use self::caller::{Caller, Pauses, watch_caller};
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
-pub use self::limits::LimitChange;
+pub use self::limits::{LimitChange, Limits};
 pub use self::path::{cluster_name, escape, escape_subscription, name_cluster};
 pub use self::policies::grants::GRANTS_POLL;
 pub use self::relay::relay;

@@ -1,21 +1,22 @@
 //! The routes of `ledgerline retention`. Pulsar's own round to minutes and megabytes, and need the namespace to exist.
 
-use metadata::catalogue::settings;
+use axum::Json;
+use metadata::catalogue::{self, CatalogueStore, namespaces, settings};
 use metadata::kv::Store;
-use metadata::{key, limits};
-use records::{BacklogPolicy, Retention};
+use metadata::{cluster, key, limits};
+use records::{BacklogPolicy, LimitKinds, Retention};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::Body;
+use crate::input::{Body, Query};
 use crate::path::Names;
-use crate::retention::await_change;
-use crate::route::{Routes, post};
+use crate::retention::{await_change, await_in_force};
+use crate::route::{Routes, get, post};
 
 pub fn routes() -> Routes {
     Routes::new()
-        .route("/admin/v2/operator/{tenant}/{namespace}/limits", post(change))
+        .route("/admin/v2/operator/{tenant}/{namespace}/limits", get(show).post(change))
         .route("/admin/v2/operator/{tenant}/{namespace}/confirmation", post(confirm))
 }
 
@@ -42,6 +43,46 @@ impl LimitChange {
             Self::TtlSeconds(value) => retention.ttl_seconds = value,
         }
     }
+}
+
+/// A namespace's limits, as they are stored.
+#[derive(Serialize, Deserialize)]
+pub struct Limits {
+    /// Limits may be set before their namespace is created.
+    pub namespace_exists: bool,
+    /// In seconds and bytes.
+    pub retention: Retention,
+    /// Those that have been restored from a backup, and drop nothing until they are set again.
+    pub unconfirmed: LimitKinds,
+}
+
+impl Limits {
+    /// A change that is under way may not hold everywhere yet.
+    pub async fn read(store: &impl CatalogueStore, namespace: &str) -> Result<Self, catalogue::Failure> {
+        let namespace_exists = match namespaces::policies(store, namespace).await {
+            Err(catalogue::Failure::Refused(_)) => false,
+            found => found.map(|_| true)?,
+        };
+        let retention = cluster::retention(store, namespace).await?.unwrap_or_default();
+        let unconfirmed = limits::unconfirmed(store).await?.get(namespace).map(|&(_, kinds)| kinds);
+        Ok(Self { namespace_exists, retention, unconfirmed: unconfirmed.unwrap_or_default() })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Wanted {
+    /// Answer only once they are the limits that act.
+    #[serde(default)]
+    in_force: bool,
+}
+
+async fn show(api: Api, names: Names, Query(wanted): Query<Wanted>) -> Result<Json<Limits>, Failure> {
+    let limits = Limits::read(&api.store, names.namespace()).await?;
+    if wanted.in_force {
+        await_in_force(&api, names.namespace()).await?;
+    }
+    Ok(Json(limits))
 }
 
 #[derive(Deserialize)]

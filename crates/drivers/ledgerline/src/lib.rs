@@ -10,6 +10,7 @@ mod interpret;
 mod maintenance;
 pub mod manifest;
 mod meta;
+mod place;
 mod process;
 mod rest;
 mod security;

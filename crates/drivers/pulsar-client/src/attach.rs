@@ -62,7 +62,7 @@ impl Client {
     pub(super) fn on_arrival(&mut self, arrival: Arrival, notices: &mut Vec<Notice>) {
         match arrival {
             Arrival::Frame(link, frame) => match frame.command {
-                Command::SendReceipt(_) | Command::Message(_) | Command::AckResponse(_) => {
+                Command::SendReceipt(_) | Command::Message(_) | Command::AckResponse(_) | Command::GetLastMessageIdResponse(_) => {
                     notices.push(Notice::Frame(frame));
                 }
                 command => self.on_command(link, command, notices),
@@ -176,6 +176,7 @@ impl Client {
         let Some(handle) = self.asker(request_id) else { return };
         self.trouble = format!("{}: {error:?}: {message}", self.attachments[handle].topic());
         if FATAL.contains(&error) {
+            self.has_been_refused = true;
             notices.push(Notice::Fatal(self.trouble.clone()));
         }
         self.start_over(handle, None, notices);

@@ -37,7 +37,7 @@ pub enum Notice {
     Detached(Handle),
     /// Something that a stock client would not recover from. This one goes on trying.
     Fatal(String),
-    /// A receipt, a delivery or the answer to an ack.
+    /// A receipt, a delivery, or the answer to an ack or to a question about a topic's end.
     Frame(Frame),
 }
 
@@ -56,6 +56,7 @@ pub struct Client {
     /// Why the latest attempt to attach failed.
     pub(crate) trouble: String,
     pub(crate) has_failed_to_connect: bool,
+    pub(crate) has_been_refused: bool,
     pub(crate) arrivals: Vec<Arrival>,
 }
 
@@ -74,6 +75,7 @@ impl Client {
             attached: 0,
             trouble: "no broker has answered".to_owned(),
             has_failed_to_connect: false,
+            has_been_refused: false,
             arrivals: Vec::new(),
         })
     }
@@ -122,7 +124,14 @@ impl Client {
     /// Sets where a reader resumes when it next attaches.
     pub fn resume_from(&mut self, handle: Handle, id: MessageId) {
         if let Request::Subscribe(subscribe) = &mut self.attachments[handle].request {
-            subscribe.start_message_id = Some(id);
+            (subscribe.start_message_id, subscribe.start_rollback_seconds) = (Some(id), 0);
+        }
+    }
+
+    /// Has a reader start so many seconds in the past when it next attaches.
+    pub fn roll_back(&mut self, handle: Handle, seconds: u64) {
+        if let Request::Subscribe(subscribe) = &mut self.attachments[handle].request {
+            subscribe.start_rollback_seconds = seconds;
         }
     }
 
@@ -154,6 +163,11 @@ impl Client {
 
     pub fn trouble(&self) -> &str {
         &self.trouble
+    }
+
+    /// Whether a broker has let the client in, and then refused a lookup or an attachment for good.
+    pub fn has_been_refused(&self) -> bool {
+        self.has_been_refused
     }
 
     /// Whether any connection has ended before a broker had greeted it.

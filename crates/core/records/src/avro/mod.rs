@@ -44,6 +44,25 @@ pub(crate) fn read(definition: &[u8], input: &mut Input) -> Result<Value, String
     reading::read(&schemas, root, input, 0)
 }
 
+/// A schema that has been parsed once, for many values.
+pub(crate) struct Reader {
+    schemas: Schemas<'static>,
+    root: types::TypeId,
+}
+
+impl Reader {
+    /// The types borrow from the parsed definition, which is therefore never freed.
+    pub fn lasting(definition: &[u8]) -> Result<Self, String> {
+        let mut schemas = Schemas::default();
+        let root = schemas.add_root(Box::leak(Box::new(parse(definition)?)))?;
+        Ok(Self { schemas, root })
+    }
+
+    pub fn read(&self, input: &mut Input) -> Result<Value, String> {
+        reading::read(&self.schemas, self.root, input, 0)
+    }
+}
+
 fn parse(definition: &[u8]) -> Result<Value, String> {
     serde_json::from_slice(definition).map_err(|error| format!("its definition is not JSON: {error}"))
 }

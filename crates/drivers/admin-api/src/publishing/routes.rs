@@ -4,6 +4,7 @@
 //! that attempt, whose higher numbers would have it dropped. But a growth gives keys other partitions. So numbered messages
 //! have a name of their own for each number of partitions, and one that an earlier number's name has stored goes there again.
 
+use message::java_hash;
 use std::collections::{BTreeMap, BTreeSet};
 
 use metadata::catalogue::topics;
@@ -101,9 +102,4 @@ impl<'a> Router<'a> {
         });
         Ok(answers.await?.into_iter().collect())
     }
-}
-
-/// The hash by which Java's and Go's clients choose a key's partition.
-fn java_hash(key: &str) -> u32 {
-    key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into())) & 0x7fff_ffff
 }

@@ -9,6 +9,7 @@ use ledger::{Presence, StorageRecord, StorageState, Time};
 use metadata::cluster::DrainTurn;
 use metadata::{Client, Error, cluster, copy, seats};
 
+use super::copying::Copying;
 use super::spread::Layout;
 use super::{Access, ensure_no_lost_history, storage_node};
 use crate::waiting::Waiting;
@@ -136,10 +137,12 @@ async fn check_seats_can_move(etcd: &Client, name: &str) -> Result<()> {
 }
 
 async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
-    let style = ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} seats moved, {eta} left")?;
+    let style = ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} seats moved, {msg}")?;
     let bar = ProgressBar::new(0).with_style(style).with_prefix(name.to_owned());
     let (mut most, mut fewest, mut moved_at) = (0, u64::MAX, Instant::now());
+    let mut copying = Copying::begin();
     while fewest > 0 {
+        copying.measure(etcd, name).await;
         match progress(etcd, name).await {
             Ok((Some(StorageState::Active) | None, ..)) => {
                 bail!(
@@ -155,9 +158,10 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
                     moved_at = Instant::now();
                     // The bar needs a terminal, and a script's log should show progress too.
                     if bar.is_hidden() {
-                        eprintln!("{name}: {}/{most} seats moved", most - left);
+                        eprintln!("{name}: {}/{most} seats moved, {}", most - left, copying.describe());
                     }
                 }
+                bar.set_message(copying.describe());
                 bar.set_length(most);
                 bar.set_position(most - left);
                 if moved_at.elapsed() > STALLED_AFTER {

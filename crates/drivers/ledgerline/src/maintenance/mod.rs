@@ -4,6 +4,7 @@ pub mod accept_loss;
 mod archived;
 mod audit;
 mod copies;
+mod copying;
 pub mod drain;
 mod embedded;
 pub mod finalize;
@@ -83,11 +84,13 @@ impl Access {
 
 /// The URLs of the running brokers' HTTP ports, as these members list them.
 pub fn broker_urls(members: &[String]) -> Result<Vec<String>> {
-    run_at(members, async |etcd| {
-        let brokers = metadata::cluster::brokers(&etcd).await?;
-        anyhow::ensure!(!brokers.is_empty(), "nothing was changed: this takes a broker, and none is running");
-        Ok(brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect())
-    })
+    run_at(members, async |etcd| running_brokers(&etcd).await)
+}
+
+async fn running_brokers(etcd: &Client) -> Result<Vec<String>> {
+    let brokers = metadata::cluster::brokers(etcd).await?;
+    anyhow::ensure!(!brokers.is_empty(), "nothing was changed: this takes a broker, and none is running");
+    Ok(brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect())
 }
 
 fn run_at<T>(urls: &[String], command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {

@@ -1,16 +1,17 @@
 //! `ledgerline retention`: a namespace's policy. The brokers that own its topics apply it.
 //!
-//! It reads etcd, but every change goes through a broker's admin API, which alone knows when a change holds everywhere.
+//! Every change goes through a broker's admin API, which alone knows when a change holds everywhere. Whoever can reach
+//! etcd reads the limits there, which works without any broker.
 
 use std::time::Duration;
 
-use admin_api::LimitChange;
+use admin_api::{LimitChange, Limits as Stored};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use metadata::catalogue::{Failure, namespaces};
-use metadata::{cluster, limits};
+use metadata::limits;
 use records::{BacklogPolicy, LimitKinds, Retention};
 use serde_json::{Value, json};
+use transport::credentials;
 
 use super::Access;
 use crate::rest::{self, whole_seconds};
@@ -45,6 +46,9 @@ pub struct Namespace {
     /// Such as public/default.
     #[arg(value_name = "TENANT/NAMESPACE", value_parser = namespace)]
     name: String,
+    /// A broker's HTTP port [default: $LEDGERLINE_ADMIN_URL, the context's, or http://127.0.0.1:8080]
+    #[arg(long, conflicts_with_all = ["dir", "etcd"])]
+    url: Option<String>,
     #[command(flatten)]
     access: Access,
 }
@@ -132,63 +136,62 @@ impl Limits {
 
 /// Asks one of the brokers that etcd lists.
 async fn post(etcd: &metadata::Client, namespace: &str, route: &str, body: Value) -> Result<()> {
-    let brokers = cluster::brokers(etcd).await?;
-    ensure!(!brokers.is_empty(), "nothing was changed: only a broker can change limits, and none is running");
-    let urls =
-        brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect();
+    let urls = super::running_brokers(etcd).await?;
     let path = format!("operator/{namespace}/{route}");
     tokio::task::spawn_blocking(move || rest::Client::new(urls).post(&path, body)).await?.map(drop)
 }
 
 pub fn run(command: &Command) -> Result<()> {
-    let namespace = match command {
-        Command::Get { namespace, .. } | Command::Set(Limits { namespace, .. }) => namespace,
+    let (Namespace { name, url, access }, is_json) = match command {
+        Command::Get { namespace, json } => (namespace, *json),
+        Command::Set(Limits { namespace, .. }) => (namespace, false),
         Command::Confirm(confirmation) => return confirm(confirmation),
     };
-    let name = &namespace.name;
-    namespace.access.run(async |etcd| {
-        if let Command::Set(limits) = command {
-            let before = cluster::retention(&etcd, name).await?.unwrap_or_default();
-            limits.check(before)?;
-            post(&etcd, name, "limits", json!({ "changes": limits.changes() })).await?;
+    let cluster = rest::locate(url.clone(), access.dir.clone(), access.etcd.clone())?;
+    let path = format!("operator/{name}/limits");
+    let ask = |api: &rest::Client, query| anyhow::Ok(serde_json::from_value::<Stored>(api.get(&format!("{path}{query}"))?)?);
+    let is_an_operators = (cluster.dir.is_some() || !cluster.etcd.is_empty()) && credentials::client_token().is_none();
+    let stored = match command {
+        Command::Set(limits) => {
+            let api = rest::Client::of(&cluster)?;
+            limits.check(ask(&api, "")?.retention)?;
+            api.post(&path, json!({ "changes": limits.changes() }))?;
+            ask(&api, "")?
         }
-        // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.
-        match namespaces::policies(&etcd, name).await {
-            Err(Failure::Refused(_)) => {
-                eprintln!("The namespace {name} does not exist yet; is it spelt right?")
-            }
-            Err(error) => return Err(error.into()),
-            Ok(_) => {}
-        }
-        let retention = cluster::retention(&etcd, name).await?.unwrap_or_default().in_force();
-        if let Command::Get { .. } = command {
+        _ if is_an_operators => access.run(async |etcd| {
+            let stored = Stored::read(&etcd, name).await?;
             let in_force = limits::await_in_force(&etcd, name, etcd.settings(), 0, |_| None);
             tokio::time::timeout(SAVING_PATIENCE, in_force).await.context(limits::NOT_IN_FORCE)??;
-        }
-        let unconfirmed =
-            limits::unconfirmed(&etcd).await?.get(name).map(|&(_, kinds)| kinds).unwrap_or_default();
-        if let Command::Get { json: true, .. } = command {
-            let restored = describe(retention, unconfirmed)
-                .into_iter()
-                .filter_map(|(name, _, is_among)| is_among.then_some(name));
-            let limits = json!({
-                "age_seconds": retention.age_seconds,
-                "size_bytes": retention.bytes,
-                "backlog_bytes": retention.backlog_bytes,
-                "beyond_backlog": format!("{:?}", retention.backlog_policy).to_lowercase(),
-                "ttl_seconds": retention.ttl_seconds,
-                "unconfirmed": Vec::from_iter(restored),
-            });
-            println!("{limits:#}");
-            return Ok(());
-        }
-        for (name, limit, is_unconfirmed) in describe(retention, unconfirmed) {
-            let remark =
-                if is_unconfirmed { " (restored, and not in force until it is set again)" } else { "" };
-            println!("{name:8} {}{remark}", limit.as_deref().unwrap_or("no limit"));
-        }
-        Ok(())
-    })
+            Ok(stored)
+        })?,
+        _ => ask(&rest::Client::of(&cluster)?, "?inForce=true")?,
+    };
+    // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.
+    if !stored.namespace_exists {
+        eprintln!("The namespace {name} does not exist yet; is it spelt right?");
+    }
+    print(stored.retention.in_force(), stored.unconfirmed, is_json);
+    Ok(())
+}
+
+fn print(retention: Retention, unconfirmed: LimitKinds, is_json: bool) {
+    let described = describe(retention, unconfirmed);
+    if is_json {
+        let restored = described.into_iter().filter_map(|(name, _, is_among)| is_among.then_some(name));
+        let limits = json!({
+            "age_seconds": retention.age_seconds,
+            "size_bytes": retention.bytes,
+            "backlog_bytes": retention.backlog_bytes,
+            "beyond_backlog": format!("{:?}", retention.backlog_policy).to_lowercase(),
+            "ttl_seconds": retention.ttl_seconds,
+            "unconfirmed": Vec::from_iter(restored),
+        });
+        return println!("{limits:#}");
+    }
+    for (name, limit, is_unconfirmed) in described {
+        let remark = if is_unconfirmed { " (restored, and not in force until it is set again)" } else { "" };
+        println!("{name:8} {}{remark}", limit.as_deref().unwrap_or("no limit"));
+    }
 }
 
 /// Each limit's name and value, and whether it is among the `kinds`.

@@ -12,6 +12,16 @@ use crate::waiting::Waiting;
 const PATIENCE: Duration = Duration::from_secs(120);
 const REDIRECTS_MAX: usize = 5;
 
+/// The broker's reason for saying that something does not exist.
+#[derive(Debug)]
+pub struct Missing(String);
+
+impl std::fmt::Display for Missing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 pub struct Client {
     /// Any broker will do, so the first that is running is used.
     urls: Vec<String>,
@@ -83,6 +93,7 @@ impl Client {
             let answer = serde_json::from_slice(response.body()).unwrap_or(Value::Null);
             match answer["reason"].as_str() {
                 _ if status.is_success() => return Ok(answer),
+                Some(reason) if status == 404 => bail!(Missing(reason.into())),
                 Some(reason) => bail!("{reason}"),
                 None => bail!("{url} answers {status}; is that a broker's HTTP port?"),
             }

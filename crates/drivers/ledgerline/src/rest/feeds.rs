@@ -32,7 +32,9 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
     Ok(match verb {
         Verb::List { namespace } => output::names(api.get(&format!("feeds/{namespace}"))?),
         Verb::Create { feed } => {
-            api.put(&format!("feeds/{}", persistent_path_of(&feed)?), Value::Null)?;
+            let path = format!("feeds/{}", persistent_path_of(&feed)?);
+            super::namespaces::create_if_missing(api, feed.namespace())?;
+            api.put(&path, Value::Null)?;
             Shown::done(format!("Created {feed}."))
         }
         Verb::Delete { feed, force } => {

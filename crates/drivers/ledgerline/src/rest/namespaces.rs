@@ -142,6 +142,7 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             unmixed_batches,
             compaction_threshold,
         } => {
+            create_if_missing(api, &name)?;
             if let Some(threshold) = compaction_threshold {
                 api.put(&format!("namespaces/{name}/compactionThreshold"), threshold.as_u64().into())?;
             }
@@ -181,6 +182,22 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             Shown::done(format!("Sent the clients of {name} to attach again."))
         }
     })
+}
+
+/// A client's first use creates a namespace, and some things must be set up before that use.
+pub fn create_if_missing(api: &Client, namespace: &str) -> Result<()> {
+    // Any other failure is left to the command itself, which may need fewer rights than this question.
+    let is_missing = |path: &str| api.get(path).is_err_and(|error| error.is::<super::client::Missing>());
+    let (tenant, _) = namespace.split_once('/').unwrap_or_default();
+    let (tenant, path) = (format!("tenants/{tenant}"), format!("namespaces/{namespace}"));
+    if is_missing(&path) {
+        if is_missing(&tenant) {
+            api.put(&tenant, json!({}))?;
+        }
+        api.put(&path, Value::Null)?;
+        eprintln!("The namespace {namespace} did not exist, and has been created; is it spelt right?");
+    }
+    Ok(())
 }
 
 fn quota(api: &Client, namespace: &str, limits: &QuotaLimits, reset: bool) -> Result<Shown> {

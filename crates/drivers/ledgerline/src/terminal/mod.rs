@@ -1,13 +1,19 @@
-//! `ledgerline produce` and `ledgerline consume`: one topic, lines of text. Messages go through the
+//! `ledgerline produce` and `ledgerline consume`: one topic or feed, lines of text. Messages go through the
 //! standard streams, and everything else through standard error, so both fit in a pipeline.
 
 pub mod consume;
+mod printer;
 pub mod produce;
+mod span;
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use pulsar_client::clock::{Clock, MILLISECOND, Nanos, SECOND};
 use pulsar_client::target::Target;
-use pulsar_client::{Client, Handle, Notice, Request, Settings};
+use pulsar_client::{Client, Notice, Questions, Request, Settings};
 use records::TopicName;
 
 use crate::context::{self, Context};
@@ -15,6 +21,7 @@ use crate::context::{self, Context};
 const TICK: Nanos = 5 * MILLISECOND;
 /// A longer wait is explained.
 const SHORT_WAIT: Nanos = 2 * SECOND;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 struct Connection {
@@ -48,48 +55,111 @@ pub fn aim(target: &mut Target) -> Result<()> {
     Ok(())
 }
 
-/// A client with a single producer or consumer.
+/// A client with one producer, or with a consumer for each partition.
 struct Session {
     client: Client,
-    handle: Handle,
+    /// By handle.
+    topics: Vec<TopicName>,
+    brokers: Brokers,
     clock: Clock,
-    patience: Nanos,
     last_attached: Nanos,
     has_explained: bool,
+    /// What came while it was being opened.
+    early: Vec<Notice>,
+}
+
+/// Whom to ask a question, and for how long.
+#[derive(Clone)]
+struct Brokers {
+    url: String,
+    patience: Nanos,
+}
+
+impl Brokers {
+    /// Repeats the question until some broker has answered it.
+    fn ask<T>(&self, question: impl Fn(&mut Questions) -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match Questions::new(&self.url).and_then(|mut broker| question(&mut broker)) {
+                Err(_) if began.elapsed() < Duration::from_nanos(self.patience) => thread::sleep(ASK_AGAIN_AFTER),
+                outcome => return outcome,
+            }
+        }
+    }
 }
 
 impl Session {
-    fn open(connection: &Connection, request: Request) -> Result<Self> {
-        let clock = Clock::start();
+    /// Attaches to a plain topic. Of a partitioned one, it attaches to those that `choose` gives for their number.
+    fn open(
+        connection: &Connection,
+        choose: impl FnOnce(u32) -> Result<Range<u32>>,
+        request: impl Fn(&TopicName) -> Request,
+    ) -> Result<Self> {
         let mut target = connection.target.clone();
         aim(&mut target)?;
-        let mut client = Client::new(&target.resolve()?.service_url, connection.settings, clock)?;
+        let brokers = Brokers { url: target.resolve()?.service_url, patience: connection.patience * SECOND };
+        // Most topics are plain, and the attach also finds a living broker and says why there is none.
+        let topic = &connection.topic;
+        let mut plain = Self::begin(connection, brokers.clone(), vec![topic.clone()], &request)?;
+        let refusal = loop {
+            let notices = plain.poll()?;
+            if let Some(why) = first_fatal(&notices) {
+                break why.to_owned();
+            }
+            plain.early.extend(notices);
+            if plain.client.unattached() == 0 {
+                return Ok(plain);
+            }
+        };
+        let count = match plain.client.has_been_refused() {
+            true => brokers.ask(|broker| broker.partitions_of(topic.as_str()))?.unwrap_or(0),
+            false => 0,
+        };
+        ensure!(count > 0, refusal);
+        let partitions = choose(count)?.map(|index| topic.partition(index)).collect::<Result<_, _>>()?;
+        Self::begin(connection, brokers, partitions, &request)
+    }
+
+    fn begin(
+        connection: &Connection,
+        brokers: Brokers,
+        topics: Vec<TopicName>,
+        request: impl Fn(&TopicName) -> Request,
+    ) -> Result<Self> {
+        let clock = Clock::start();
+        let mut client = Client::new(&brokers.url, connection.settings, clock)?;
         let pool = client.add_pool(1);
-        let handle = client.add(pool, request);
-        Ok(Self {
-            client,
-            handle,
-            clock,
-            patience: connection.patience * SECOND,
-            last_attached: 0,
-            has_explained: false,
-        })
+        for topic in &topics {
+            client.add(pool, request(topic));
+        }
+        Ok(Self { client, topics, brokers, clock, last_attached: 0, has_explained: false, early: Vec::new() })
     }
 
     /// Sends what is queued, and waits briefly for news.
     fn exchange(&mut self) -> Result<Vec<Notice>> {
+        let notices = if self.early.is_empty() { self.poll()? } else { std::mem::take(&mut self.early) };
+        match first_fatal(&notices) {
+            Some(why) => bail!("{why}"),
+            None => Ok(notices),
+        }
+    }
+
+    fn poll(&mut self) -> Result<Vec<Notice>> {
         let mut notices = Vec::new();
-        if self.client.is_attached(self.handle) {
+        if self.client.unattached() == 0 {
             self.last_attached = self.clock.now();
         }
         self.client.flush();
         self.client.receive(TICK, &mut notices)?;
-        if let Some(Notice::Fatal(why)) = notices.iter().find(|notice| matches!(notice, Notice::Fatal(_))) {
-            bail!("{why}");
+        if first_fatal(&notices).is_some() {
+            return Ok(notices);
         }
-        let waited =
-            if self.client.is_attached(self.handle) { 0 } else { self.clock.now() - self.last_attached };
-        ensure!(waited <= self.patience, "cannot attach: {}", self.client.trouble());
+        // A feed's partitions attach one after another, and each is progress.
+        if notices.iter().any(|notice| matches!(notice, Notice::Attached { .. })) {
+            self.last_attached = self.clock.now();
+        }
+        let waited = if self.client.unattached() == 0 { 0 } else { self.clock.now() - self.last_attached };
+        ensure!(waited <= self.brokers.patience, "cannot attach: {}", self.client.trouble());
         if (waited > SHORT_WAIT || (self.last_attached == 0 && self.client.has_failed_to_connect()))
             && !std::mem::replace(&mut self.has_explained, true)
         {
@@ -97,4 +167,8 @@ impl Session {
         }
         Ok(notices)
     }
+}
+
+fn first_fatal(notices: &[Notice]) -> Option<&str> {
+    notices.iter().find_map(|notice| if let Notice::Fatal(why) = notice { Some(why.as_str()) } else { None })
 }

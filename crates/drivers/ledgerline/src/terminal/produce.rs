@@ -6,13 +6,15 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use message::{Body, Metadata};
-use pulsar_client::{Notice, Request};
+use pulsar_client::{Handle, Notice, Request};
 use pulsar_wire::{Command, DEFAULT_MAX_MESSAGE_SIZE, Frame, Producer, SendMessage};
 
 use super::{Connection, Session};
 
 /// Messages in flight. When it is full, the input is not read.
 const WINDOW: usize = 1000;
+/// The session has this one producer.
+const HANDLE: Handle = 0;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +23,7 @@ pub struct Args {
     /// The messages [default: each line of standard input]
     #[arg(help_heading = None)]
     messages: Vec<String>,
-    /// The key of every message
+    /// The key of every message. It chooses the partition as Java's and Go's clients would
     #[arg(long, help_heading = None)]
     key: Option<String>,
 }
@@ -29,13 +31,20 @@ pub struct Args {
 /// Runs `ledgerline produce`.
 pub fn run(args: Args) -> Result<()> {
     let (topic, name) = (&args.connection.topic, format!("terminal-{:016x}", rand::random::<u64>()));
-    let producer =
-        Producer { topic: topic.to_string(), producer_name: Some(name.clone()), ..Producer::default() };
-    let mut session = Session::open(&args.connection, Request::Produce(Box::new(producer)))?;
+    // One partition takes them all, so that they keep their order.
+    let choose = |count| {
+        let index = args.key.as_deref().map_or_else(rand::random, message::java_hash) % count;
+        Ok(index..index + 1)
+    };
+    let mut session = Session::open(&args.connection, choose, |topic| {
+        let producer_name = Some(name.clone());
+        Request::Produce(Box::new(Producer { topic: topic.to_string(), producer_name, ..Producer::default() }))
+    })?;
     let (input, mut more) = (input(args.messages), true);
     let (mut pending, mut published) = (VecDeque::new(), 0);
     while more || !pending.is_empty() {
-        while pending.len() < WINDOW {
+        // Sends are repeated at each attach, so none may come between the first attach and its notice.
+        while pending.len() < WINDOW && session.early.is_empty() {
             let next = input.try_recv().inspect_err(|error| more = *error == TryRecvError::Empty);
             let Ok(payload) = next else { break };
             let payload = payload.context("cannot read standard input")?;
@@ -74,8 +83,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn send(session: &mut Session, sequence_id: u64, body: &Body) {
-    let send = SendMessage { producer_id: session.handle as u64, sequence_id, ..SendMessage::default() };
-    session.client.send(session.handle, &send.into(), Some(body));
+    let send = SendMessage { producer_id: HANDLE as u64, sequence_id, ..SendMessage::default() };
+    session.client.send(HANDLE, &send.into(), Some(body));
 }
 
 /// Reads on its own thread, so that the broker's pings are answered while a person types.
