@@ -40,6 +40,15 @@ class Freight:
         producer.flush()
         producer.close()
 
+    def work(self):
+        """Two workers share a feed, and one of them never acks."""
+        options = {"consumer_type": pulsar.ConsumerType.Shared, "initial_position": pulsar.InitialPosition.Earliest}
+        listeners = {"diligent": lambda consumer, message: consumer.acknowledge(message), "<i>hung": lambda *_: None}
+        self.workers = [
+            self.client.subscribe("freight/eu/truck-*", "billing", consumer_name=name, message_listener=listener, **options)
+            for name, listener in listeners.items()
+        ]
+
     def flood(self):
         """Goes on until the program ends."""
         producer = self.client.create_producer("yard", producer_name="stuck-scanner", batching_enabled=True)

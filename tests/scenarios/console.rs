@@ -193,6 +193,36 @@ fn lists_and_errors_do_not_outlast_their_causes() {
 }
 
 #[test]
+fn a_feeds_stuck_consumer_is_two_clicks_or_one_command_away() {
+    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 2 --shards 16");
+    assert!(cluster.operate("feeds create freight/eu/truck-*").0);
+    let mut python = Client::new(&PYTHON, &cluster, "Freight");
+    python.call("work");
+    (0..6).for_each(|truck| cluster.produce(&format!("freight/eu/truck-{truck}"), &["scan"; 100]));
+    let mut page = console(&cluster, "broker-0");
+    page.click("#services a.name");
+    page.click(".relative a");
+    page.sees("main", &["A feed with 16 partitions"]);
+    page.sees("#consumers tbody tr:first-child .tag.warn", &[" s"]);
+    page.sees("#consumers tbody tr:first-child", &["<i>hung", "billing", "127.0.0.1", "Pulsar-CPP", "\t16"]);
+    page.sees("#consumers tbody tr:last-child:nth-child(2)", &["diligent", "\t0\t"]);
+    page.sees("#partitions", &["truck-*-partition-", "billing"]);
+    page.picture("console-feed");
+
+    let json = |command| serde_json::from_str::<serde_json::Value>(&cluster.operate(command).1).unwrap();
+    let rows = json("subscriptions consumers freight/eu/truck-* --json");
+    assert!(rows[0]["name"] == "<i>hung" && rows[0]["lastAckedAt"].is_null() && rows[1]["lastAckedAt"].is_u64(), "{rows}");
+    page.sees("#subscriptions tr", &["billing", &format!("\t{}\t", rows[0]["unacked"])]);
+    let table = cluster.operate("subscriptions consumers freight/eu/truck-*").1;
+    assert!(table.lines().nth(1).unwrap().contains("<i>hung"), "{table}");
+    let consumer = &json("subscriptions list freight/eu/truck-* --json")["billing"]["consumers"][0];
+    assert!(consumer["address"] == "127.0.0.1" && consumer["connectedSince"].is_string(), "{consumer}");
+
+    page.enter("#search", "freight/eu/truck-1");
+    page.sees(".relative", &["through the feed freight/eu/truck-*"]);
+}
+
+#[test]
 fn standalone_has_it_too_and_names_are_only_text() {
     let cluster = Cluster::standalone();
     let mut page = console(&cluster, "standalone");

@@ -3,14 +3,16 @@
 //! A client reads its connection in order, so the answer to a ping shows that it has read all that was sent
 //! before it. Pongs carry no number, and are matched with pings by counting. So every ping must be sent from here.
 
+use core::net::Ipv6Addr;
 use std::collections::BTreeMap;
 
-use ledger::Time;
+use ledger::{Time, WallTime};
 use records::TopicName;
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
-use smol_str::SmolStr;
+use smol_str::{SmolStr, ToSmolStr};
 
+use crate::api::admin::ConnectionReport;
 use crate::api::{Address, Attach, ClientId, ConsumerOptions, Events, Habits, PingNumber};
 use crate::quirks::{
     AbsentProducers, Client, ConsumerQuirks, LostProducers, Patience, SendDigest, WarningLookups,
@@ -23,6 +25,9 @@ const VERSION_CHARS_MAX: usize = 128;
 struct Connection {
     /// What the client calls itself.
     version: SmolStr,
+    /// Only an operator is told these. Decisions go by [`Client`].
+    peer: Option<Peer>,
+    since: WallTime,
     client: Client,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
@@ -37,6 +42,12 @@ struct Connection {
     lost_producers: LostProducers,
     absent_producers: AbsentProducers,
     lookups: WarningLookups,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Peer {
+    address: [u8; 16],
+    is_gateway: bool,
 }
 
 /// A lane's connections.
@@ -62,8 +73,25 @@ impl Connections {
     }
 
     /// The connection comes from the IP address with these bytes.
-    pub fn on_located(&mut self, client: ClientId, address: &[u8]) {
-        self.by_client.entry(client).or_default().client.host = Host(SipHasher13::new().hash(address) as u32);
+    pub fn on_located(&mut self, client: ClientId, address: [u8; 16]) {
+        self.locate(client, Peer { address, is_gateway: false }, address);
+    }
+
+    /// The connection comes through the gateway at this IP address.
+    pub fn on_gateway(&mut self, client: ClientId, address: [u8; 16]) {
+        // A gateway hides who its clients are, and one of them may come back through another. So all count as one host.
+        const BEHIND_GATEWAYS: [u8; 16] = [0xff; 16];
+        self.locate(client, Peer { address, is_gateway: true }, BEHIND_GATEWAYS);
+    }
+
+    fn locate(&mut self, client: ClientId, peer: Peer, host: [u8; 16]) {
+        let connection = self.by_client.entry(client).or_default();
+        (connection.peer, connection.client.host) = (Some(peer), Host(SipHasher13::new().hash(&host) as u32));
+    }
+
+    /// The client's handshake has ended at this time.
+    pub fn on_welcomed(&mut self, client: ClientId, time: WallTime) {
+        self.by_client.entry(client).or_default().since = time;
     }
 
     /// The client has shown a token of this subject.
@@ -150,6 +178,16 @@ impl Connections {
 
     pub(crate) fn version(&self, client: ClientId) -> SmolStr {
         self.by_client.get(&client).map(|connection| connection.version.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn report(&self, client: ClientId) -> Option<ConnectionReport> {
+        let Connection { client, peer, since, .. } = self.by_client.get(&client)?;
+        Some(ConnectionReport {
+            subject: Some(client.subject.clone()).filter(|subject| !subject.is_empty()),
+            address: peer.map(|peer| Ipv6Addr::from(peer.address).to_canonical().to_smolstr()),
+            is_behind_gateway: peer.is_some_and(|peer| peer.is_gateway),
+            since: *since,
+        })
     }
 
     /// The subject of a client's token, which is empty if it has none.

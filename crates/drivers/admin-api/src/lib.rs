@@ -33,6 +33,7 @@ mod schemas;
 mod skip;
 mod stats;
 mod subscriptions;
+pub mod summary;
 mod surroundings;
 mod time;
 mod topics;

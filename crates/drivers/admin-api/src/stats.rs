@@ -4,7 +4,7 @@ use axum::Json;
 use ledger::WallTime;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use topics::admin::{SubscriptionReport, TopicReport};
+use topics::admin::{ClientReport, SubscriptionReport, TopicReport};
 use topics::{DropReason, Drops, MessageId};
 
 use crate::api::{Answer, Api};
@@ -135,14 +135,12 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
         return Err(too_crowded());
     }
     let publishers = report.producers.iter().filter(|_| !options.exclude_publishers).map(|producer| {
-        json!({
+        with_client(&producer.client, json!({
             "producerName": producer.name,
             "msgRateIn": producer.rate.messages,
             "msgThroughputIn": producer.rate.bytes,
             "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
-            "clientVersion": producer.client.version,
-            "metadata": producer.client.properties,
-        })
+        }))
     });
     let subscriptions =
         report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each, options)));
@@ -169,6 +167,19 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
     }))
 }
 
+/// Adds what producers and consumers have in common.
+fn with_client(client: &ClientReport, mut described: Value) -> Value {
+    described["clientVersion"] = json!(client.version);
+    described["metadata"] = json!(client.properties);
+    if let Some(connection) = &client.connection {
+        described["appId"] = json!(connection.subject);
+        described["address"] = json!(connection.address);
+        described["isBehindGateway"] = json!(connection.is_behind_gateway);
+        described["connectedSince"] = json!(crate::peek::date_of(connection.since.0));
+    }
+    described
+}
+
 fn seconds_since(time: WallTime) -> u64 {
     transport::Clock::start().now().wall.0.saturating_sub(time.0) / 1000
 }
@@ -179,13 +190,12 @@ fn by_reason(drops: Drops) -> Value {
 
 fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Value {
     let consumers = report.consumers.iter().filter(|_| !options.exclude_consumers).map(|consumer| {
-        json!({
+        with_client(&consumer.client, json!({
             "consumerName": consumer.name,
             "availablePermits": consumer.permits.min(i32::MAX.into()),
             "unackedMessages": consumer.unacked,
-            "clientVersion": consumer.client.version,
-            "metadata": consumer.client.properties,
-        })
+            "lastAckedTimestamp": consumer.last_acked_at.map_or(0, |time| time.0),
+        }))
     });
     json!({
         "type": report.kind.as_deref().unwrap_or("None"),

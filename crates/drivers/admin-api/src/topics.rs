@@ -46,6 +46,7 @@ pub fn routes() -> Routes {
         .route(&at("maxUnackedMessagesOnConsumer"), get(unacked_max).post(limit_unacked).delete(lift_unacked))
         .route(&at("stats"), get(stats::stats))
         .route(&at("partitioned-stats"), get(stats::partitioned))
+        .route(&at("summary"), get(crate::summary::serve))
         .route(&at("internalStats"), get(stats::internal))
         .route(&at("partitioned-internalStats"), get(stats::partitioned_internal))
         .route(&at("lastMessageId"), get(stats::last_message_id))

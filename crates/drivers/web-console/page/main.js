@@ -11,7 +11,7 @@ import { listLink, topics } from "./topics.js";
 const REFRESH_MILLIS = 1000;
 const PATIENCE_MILLIS = 5000;
 const TYPING_MILLIS = 250;
-/** A search reads the catalogue, so it is repeated only after this many times as long as it took. */
+/** A search reads the catalogue, and a feed's page asks every shard. So each is repeated only after this many times as long as it took. */
 const REST_FACTOR = 20;
 
 const [main, pulse, search] = ["main", "#pulse", "#search"].map((selector) => document.querySelector(selector));
@@ -47,8 +47,8 @@ const askForTopics = (like, page) => askSparingly(`console/topics?${new URLSearc
 async function page(survey) {
   const [kind, first = "", second = ""] = location.hash.slice(1).split("/");
   try {
-    if (!["topics", "message"].includes(kind)) kept = {};
-    if (kind === "topic") return topic(await ask(`console/topic?name=${first}`), survey);
+    if (!["topic", "topics", "message"].includes(kind)) kept = {};
+    if (kind === "topic") return topic(await askSparingly(`console/topic?name=${first}`, false), survey);
     const name = decodeURIComponent(first);
     if (kind === "topics" && document.activeElement !== search) search.value = name;
     if (kind === "topics") return topics(await askForTopics(name, Number(second)), name);

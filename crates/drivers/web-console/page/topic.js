@@ -5,19 +5,17 @@ import { byteRate, bytes, count, counted, rate, time } from "./format.js";
 import { messageLink } from "./message.js";
 import { toneOf } from "./overview.js";
 import { waited } from "./services.js";
+import { consumers, place as placeOf, whole } from "./whole.js";
 
 export function topic(found, survey) {
   const title = h("h1", topicLink(found.topic));
-  if (found.partitions) {
-    const partitions = table(["Partition"], found.partitions.map((name) => [topicLink(name)]));
-    return [h("section.title", h(".words", title)), panel("partitions", counted(found.partitions.length, "partition"), "", partitions)];
-  }
+  if (found.partitions) return whole(found, survey.at);
   const { shard, owner, epoch, rates, chain } = found;
   const place = owner ? `In shard ${shard}, which ${owner} serves at epoch ${epoch}.` : `In shard ${shard}, which is not in use yet.`;
   return [
     h(
       "section.title",
-      h(".words", title, h("p", place)),
+      h(".words", title, h("p", place), relative("It is a partition of ", found.whole), relative("Subscriptions may also read it through the feed ", found.feed)),
       h(
         ".facts",
         fact("in a second", rate(rates.messages_in)),
@@ -27,6 +25,7 @@ export function topic(found, survey) {
       ),
     ),
     subscriptions(found, survey.at),
+    consumers(found.summary),
     h(".two", producers(found), messages(found)),
     panel(
       "chain",
@@ -36,6 +35,8 @@ export function topic(found, survey) {
     ),
   ];
 }
+
+const relative = (words, name) => name && h("p.relative", words, h("a", { href: `#topic/${encodeURIComponent(name)}` }, name.replace("persistent://", "")), ".");
 
 function link({ ledger, closedAt, copies }, survey) {
   const copy = ({ node, isGone, movingTo }) => {
@@ -70,8 +71,15 @@ function subscriptions({ topic, subscriptions }, now) {
 }
 
 function producers({ hottest }) {
-  const rows = hottest.map(({ name, client, rate: sent }) => [h("span.name", { title: name }, name), h("span.faint", client), rate(sent.messages), byteRate(sent.bytes)]);
-  return panel("producers", "Producers", "the hottest first", table(["Name", "Client", ">In/s", ">Writes"], rows, "None is attached."));
+  const rows = hottest.map(({ name, client, connection, rate: sent }) => [
+    h("span.name", { title: name }, name),
+    rate(sent.messages),
+    byteRate(sent.bytes),
+    placeOf(connection?.address, connection?.is_behind_gateway),
+    connection?.subject ?? "–",
+    h("span.faint", client),
+  ]);
+  return panel("producers", "Producers", "the hottest first", table(["Name", ">In/s", ">Writes", "Address", "Subject", "Client"], rows, "None is attached."));
 }
 
 function messages({ topic }) {

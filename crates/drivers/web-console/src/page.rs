@@ -16,7 +16,7 @@ macro_rules! served {
     };
 }
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     served!("/" => "index.html", "text/html"),
     served!("console.css", "text/css"),
     served!("mark.svg", "image/svg+xml"),
@@ -27,6 +27,7 @@ const FILES: [(&str, &str, &str); 13] = [
     served!("overview.js", "text/javascript"),
     served!("takeovers.js", "text/javascript"),
     served!("topic.js", "text/javascript"),
+    served!("whole.js", "text/javascript"),
     served!("topics.js", "text/javascript"),
     served!("message.js", "text/javascript"),
     served!("services.js", "text/javascript"),

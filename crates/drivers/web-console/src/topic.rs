@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use admin_api::summary::{self, Summary};
 use admin_api::{Api, Failure};
 use axum::extract::Query;
 use axum::{Extension, Json};
 use ledger::{ClosedGeneration, Holder, Seat, ShardId};
+use metadata::catalogue::feeds;
 use metadata::seats;
 use records::{Sharding, TopicName};
 use serde::Deserialize;
@@ -18,7 +20,7 @@ use crate::Console;
 use crate::lock::lock;
 use crate::watched::Records;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(4);
 const PRODUCERS_SHOWN: usize = 100;
 
 #[derive(Deserialize)]
@@ -50,11 +52,14 @@ async fn shard_of(api: &Api, topic: &TopicName) -> Result<ShardId, Failure> {
 async fn describe(api: &Api, console: &Console, topic: &TopicName) -> Result<Value, Failure> {
     let members = api.members(topic).await?;
     if members[0] != *topic {
-        return Ok(json!({ "topic": topic, "partitions": members }));
+        let reports = summary::inspect(api, &members).await?;
+        return Ok(json!({ "topic": topic, "partitions": members.len(), "summary": Summary::of(&members, &reports) }));
     }
     let shard = shard_of(api, topic).await?;
     let report = api.inspect(topic, false).await?;
     let closed = seats::history(&api.store, shard).await?;
+    let feeds = feeds::all(&api.store, topic.namespace()).await?;
+    let whole = api.whole_of(topic).await?;
     let records = lock(&console.records);
     let record = records.shards.get(&shard);
     let open = record.and_then(|record| record.open.as_ref());
@@ -74,6 +79,9 @@ async fn describe(api: &Api, console: &Console, topic: &TopicName) -> Result<Val
     };
     Ok(json!({
         "topic": topic,
+        "whole": Some(&whole).filter(|&whole| whole != topic),
+        "feed": feeds.iter().find(|feed| records::feed::covers(feed, &whole.path())),
+        "summary": Summary::of(&members, std::slice::from_ref(&report)),
         "shard": shard,
         "epoch": record.map(|record| record.epoch),
         "owner": record.map(|record| &record.owner.name),
@@ -103,7 +111,7 @@ fn subscription(report: &SubscriptionReport) -> Value {
 fn hottest(producers: &[ProducerReport]) -> Value {
     let mut producers: Vec<_> = producers.iter().collect();
     producers.sort_by(|first, second| second.rate.messages.total_cmp(&first.rate.messages));
-    let row = |it: &ProducerReport| json!({ "name": it.name, "client": it.client.version, "rate": it.rate });
+    let row = |it: &ProducerReport| json!({ "name": it.name, "client": it.client.version, "connection": it.client.connection, "rate": it.rate });
     producers.into_iter().take(PRODUCERS_SHOWN).map(row).collect()
 }
 

@@ -23,7 +23,7 @@ impl Lane {
 
     /// Notes the IP address that a connection comes from. Those of which nothing is said count as one host.
     pub fn client_located(&mut self, client: ClientId, address: [u8; 16]) {
-        self.shards.shared.connections.on_located(client, &address);
+        self.shards.shared.connections.on_located(client, address);
     }
 
     /// Notes that a connection came through the door of this broker, and from which IP address. It can reach no lane directly.
@@ -34,10 +34,8 @@ impl Lane {
 
     /// Notes that a connection came through the gateway at this IP address.
     pub fn client_came_through_gateway(&mut self, client: ClientId, gateway: [u8; 16]) {
-        // A gateway hides who its clients are, and one of them may come back through another. So all count as one host.
-        const BEHIND_GATEWAYS: [u8; 16] = [0xff; 16];
         self.lookups.doors.add(client, Passage::Gateway(gateway));
-        self.client_located(client, BEHIND_GATEWAYS);
+        self.shards.shared.connections.on_gateway(client, gateway);
     }
 
     /// Closes the connections that have come this way.
@@ -54,6 +52,7 @@ impl Lane {
         subject: Option<&str>,
     ) {
         self.shards.shared.connections.on_connected(client, version, habits);
+        self.shards.shared.connections.on_welcomed(client, self.cluster.env.now.wall);
         if let Some(subject) = subject {
             self.shards.shared.connections.on_authenticated(client, subject.into());
         }

@@ -423,6 +423,22 @@ pub struct ClientReport {
     pub version: SmolStr,
     /// What the application has labelled it with.
     pub properties: BTreeMap<String, String>,
+    /// What the broker knows of its connection. It needs level 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connection: Option<ConnectionReport>,
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionReport {
+    /// The subject of its token, if it has shown one.
+    pub subject: Option<SmolStr>,
+    /// Its IP address, or that of its gateway. A broker that passes a device's messages on has none.
+    pub address: Option<SmolStr>,
+    /// Whether the address is a gateway's, which hides the client's own.
+    pub is_behind_gateway: bool,
+    /// When the client said what it is.
+    pub since: WallTime,
 }
 
 /// A subscription or a reader.
@@ -476,6 +492,9 @@ pub struct ConsumerReport {
     pub unacked: u64,
     /// Whether it is the one that an Exclusive or Failover subscription serves.
     pub active: bool,
+    /// When it last sent an ack, if it has since it attached. It needs level 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_acked_at: Option<WallTime>,
 }
 
 impl From<Refusal> for Outcome {

@@ -258,6 +258,7 @@ fn enrol(
     }
     let attached = Attached {
         has_only_listened: matches!(party, Party::Consumer(_)),
+        acked_at: None,
         address: waiting.attach.address,
         ledger,
         party,

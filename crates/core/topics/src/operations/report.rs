@@ -1,6 +1,6 @@
 //! A topic as an operator sees it.
 
-use ledger::LedgerId;
+use ledger::{LedgerId, Level};
 
 use crate::api::admin::{
     ClientReport, CompactionReport, ConsumerReport, ProducerReport, SubscriptionReport, TopicReport,
@@ -24,7 +24,9 @@ fn weigh(handle: Handle, name: &str, shared: &Shared) -> usize {
 fn client_report(handle: Handle, is_short: bool, shared: &Shared) -> ClientReport {
     let attached = &shared.attachments[handle];
     let properties = if is_short { Default::default() } else { attached.labels.to_map() };
-    ClientReport { version: shared.connections.version(attached.address.client), properties }
+    let client = attached.address.client;
+    let connection = shared.connections.report(client).filter(|_| shared.level >= Level::TWO);
+    ClientReport { version: shared.connections.version(client), properties, connection }
 }
 
 /// Lists only the first producer, or the first consumer of each subscription, if all of them would be too large.
@@ -96,6 +98,7 @@ impl Subscription {
             permits: consumer.permits.total(),
             unacked: self.unacked_by(consumer),
             active: self.consumers.active() == Some(consumer.handle),
+            last_acked_at: shared.attachments[consumer.handle].acked_at.filter(|_| shared.level >= Level::TWO),
         };
         SubscriptionReport {
             name: self.name.clone(),

@@ -29,6 +29,8 @@ pub struct Attached {
     pub identity: Clients,
     /// Whether it is a consumer that has sent nothing but permits, so that its close need wait for nothing.
     pub has_only_listened: bool,
+    /// When a consumer last sent an ack. Only an operator is told.
+    pub acked_at: Option<ledger::WallTime>,
     /// What it costs its namespace.
     pub charge: Charge,
 }

@@ -15,6 +15,8 @@ use crate::place::{EARLIEST, LATEST, Place, age, place};
 pub enum Verb {
     /// List a topic's subscriptions, and how far behind each is.
     List { topic: TopicName },
+    /// List the processes that consume a topic or a feed, with the one that has not acked for longest first.
+    Consumers { topic: TopicName },
     /// Create a subscription, so that messages are kept for a consumer that comes later.
     Create {
         #[command(flatten)]
@@ -83,6 +85,7 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             let json = topics::stats(api, &topic)?["subscriptions"].take();
             return Ok(Shown { text: output::subscriptions(&json), json });
         }
+        Verb::Consumers { topic } => return Ok(consumers(api.get(&format!("{}/summary", route_of(&topic)))?)),
         Verb::Create { subscription, earliest } => {
             let start = if earliest { EARLIEST } else { LATEST };
             api.put(&subscription.path(""), position(start, start))?;
@@ -112,4 +115,32 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
         }
     };
     Ok(Shown::done(format!("{done} {} of {}.", subscription.name, subscription.topic)))
+}
+
+fn consumers(mut summary: Value) -> Shown {
+    let time = |millis: &Value| match millis.as_u64() {
+        Some(millis) => humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(millis)).to_string(),
+        None => "-".into(),
+    };
+    let row = |it: &Value| {
+        let field = |name: &str| output::text(&it[name]);
+        let silence = it["silentSeconds"].as_u64().map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
+        [
+            field("subscription"),
+            field("name"),
+            silence.map_or("-".into(), |silence| silence.to_string()),
+            field("unacked"),
+            time(&it["lastAckedAt"]),
+            field("address") + if it["isBehindGateway"] == true { " (gateway)" } else { "" },
+            field("subject"),
+            field("clientVersion"),
+            time(&it["connectedAt"]),
+        ]
+    };
+    if summary["omitsConsumers"] == true {
+        eprintln!("There are more consumers than can be listed.");
+    }
+    let header = ["SUBSCRIPTION", "CONSUMER", "NO ACK FOR", "UNACKED", "LAST ACK", "ADDRESS", "SUBJECT", "CLIENT", "CONNECTED"];
+    let json = summary["consumers"].take();
+    Shown { text: output::table(header, output::items(&json).map(row)), json }
 }
