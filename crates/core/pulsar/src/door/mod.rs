@@ -100,7 +100,14 @@ impl Door {
             }
             return Ok(Way::HandOver(0));
         };
-        let wanted = connect.proxy_to_broker_url.take();
+        // Most clients name a lane as `host:port`, but ClickHouse gives the whole URL that its lookup was told.
+        let wanted = connect.proxy_to_broker_url.take().map(|lane| match lane.split_once("://") {
+            Some(("pulsar" | "pulsar+ssl", address)) => address.trim_end_matches('/').to_owned(),
+            Some(_) | None => lane,
+        });
+        if wanted.as_ref().is_some_and(|lane| lane.contains('/')) {
+            return Err(refuse(not_allowed("proxy_to_broker_url must be HOST:PORT, or the URL that a lookup gave")));
+        }
         let earlier = Mark::take(connect, self.cluster);
         if let Some(refusal) = Command::Connect(connect.clone()).refuse_options() {
             return Err(refuse(refusal));

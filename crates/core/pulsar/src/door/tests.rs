@@ -59,6 +59,14 @@ fn relays(door: &Door, lane: &str, time: Time) -> bool {
 }
 
 #[test]
+fn a_lane_may_be_named_by_its_url_and_any_other_url_gets_an_error() {
+    let way = |lane| admit(&door(), &mut asking_for(lane), None, Time(0));
+    assert!(matches!(way("pulsar://a:11"), Ok(Way::HandOver(1))));
+    assert!(matches!(way("pulsar+ssl://b:10/"), Ok(Way::Relay(address, _)) if address == "b:10"));
+    assert!(matches!(way("http://b:10"), Err(TurnedAway::With(_))));
+}
+
+#[test]
 fn its_own_lanes_get_the_socket_and_only_members_lanes_get_a_relay() {
     let door = door();
     assert!(matches!(admit(&door, &mut Connect::default().into(), None, Time(0)), Ok(Way::HandOver(0))));
