@@ -134,9 +134,7 @@ fn a_dead_node_of_each_role_stays_named_until_it_returns_or_is_retired() {
     let (has_retired, said) = cluster.operate("cluster retire broker-0");
     assert!(!has_retired && said.contains("is running"), "{said}");
     for name in ["broker-1", "broker-2", "gateway-0"] {
-        eventually("it is retired", || {
-            cluster.operate(&format!("cluster retire {name}")).0
-        });
+        eventually("it is retired", || cluster.operate(&format!("cluster retire {name}")).0);
     }
     page.sees("#brokers", &["1 of 1 running"]);
     page.sees("#verdict", SAFE);
@@ -211,7 +209,10 @@ fn a_feeds_stuck_consumer_is_two_clicks_or_one_command_away() {
 
     let json = |command| serde_json::from_str::<serde_json::Value>(&cluster.operate(command).1).unwrap();
     let rows = json("subscriptions consumers freight/eu/truck-* --json");
-    assert!(rows[0]["name"] == "<i>hung" && rows[0]["lastAckedAt"].is_null() && rows[1]["lastAckedAt"].is_u64(), "{rows}");
+    assert!(
+        rows[0]["name"] == "<i>hung" && rows[0]["lastAckedAt"].is_null() && rows[1]["lastAckedAt"].is_u64(),
+        "{rows}"
+    );
     page.sees("#subscriptions tr", &["billing", &format!("\t{}\t", rows[0]["unacked"])]);
     let table = cluster.operate("subscriptions consumers freight/eu/truck-*").1;
     assert!(table.lines().nth(1).unwrap().contains("<i>hung"), "{table}");

@@ -5,7 +5,11 @@ use serde_json::{Value, json};
 use crate::harness::{Client, Cluster, PYTHON, assert_mentions, ledgerline, succeed};
 
 fn lines_of_json(cluster: &Cluster, flags: &str) -> Vec<Value> {
-    cluster.consume(&format!("{flags} --json")).iter().map(|line| serde_json::from_str(line).unwrap()).collect()
+    cluster
+        .consume(&format!("{flags} --json"))
+        .iter()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }
 
 fn sorted(mut lines: Vec<String>) -> Vec<String> {
@@ -24,7 +28,8 @@ fn partitioned_topics_and_feeds_are_written_and_read_whole() {
     // Java's hash of "b" is 98.
     assert_eq!(cluster.consume("orders-partition-2 --to latest"), ["b"]);
     assert_eq!(sorted(cluster.consume("orders --to latest")), ["a", "b", "c"]);
-    let parts = [2, 1].map(|count| cluster.consume(&format!("orders --subscription billing --count {count}")));
+    let parts =
+        [2, 1].map(|count| cluster.consume(&format!("orders --subscription billing --count {count}")));
     assert_eq!(sorted(parts.concat()), ["a", "b", "c"]);
     assert_mentions(&cluster.operate("consume orders --from 68719476737:0").1, &["each has its own ids"]);
 
@@ -53,8 +58,7 @@ fn a_range_of_ids_or_times_is_read_and_decoded_by_its_schema() {
     assert_eq!(cluster.consume("scans --from latest --to latest"), [""; 0]);
 
     Client::new(&PYTHON, &cluster, "Freight").call("scan");
-    let (_, topics) = cluster.operate("topics list harbor/depots");
-    let scans = lines_of_json(&cluster, &format!("{} --to latest", topics.lines().next().unwrap()));
+    let scans = lines_of_json(&cluster, "warehouse-17 --to latest");
     assert_eq!([&scans[0]["value"]["state"], &scans[0]["value"]["kilograms"]], ["SORTED", "12.50"]);
     assert_eq!((&scans[1]["key"], &scans[1]["index"]), (&json!("HM-1042"), &json!(1)));
 }

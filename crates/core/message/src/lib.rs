@@ -27,7 +27,7 @@ pub use claims::FalseClaim;
 pub use compression::{LZ4, UNCOMPRESSED_BYTES_MAX};
 pub use device::{DeviceStamp, EXPIRY_SECONDS};
 pub use fields::Malformed;
-pub use key_hash::{java_hash, KEY_SLOTS, key_hash, key_slot};
+pub use key_hash::{KEY_SLOTS, java_hash, key_hash, key_slot};
 pub use metadata::{
     BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
 };

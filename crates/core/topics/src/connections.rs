@@ -27,7 +27,7 @@ struct Connection {
     version: SmolStr,
     /// Only an operator is told these. Decisions go by [`Client`].
     peer: Option<Peer>,
-    since: WallTime,
+    since: Option<WallTime>,
     client: Client,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
@@ -91,7 +91,7 @@ impl Connections {
 
     /// The client's handshake has ended at this time.
     pub fn on_welcomed(&mut self, client: ClientId, time: WallTime) {
-        self.by_client.entry(client).or_default().since = time;
+        self.by_client.entry(client).or_default().since = Some(time);
     }
 
     /// The client has shown a token of this subject.
@@ -186,7 +186,7 @@ impl Connections {
             subject: Some(client.subject.clone()).filter(|subject| !subject.is_empty()),
             address: peer.map(|peer| Ipv6Addr::from(peer.address).to_canonical().to_smolstr()),
             is_behind_gateway: peer.is_some_and(|peer| peer.is_gateway),
-            since: *since,
+            since: (*since)?,
         })
     }
 

@@ -221,10 +221,10 @@ impl Topics {
     ) -> Sequel {
         let shard = self.ready();
         if !shard.is_moving {
-            return requests::route(shard, address, handle, request, cx);
+            return requests::route(shard, address, handle, request, false, cx);
         }
         if let Some(request) = requests::put_off_seek(shard, address, handle, request, cx) {
-            requests::route(shard, address, handle, request, cx);
+            requests::route(shard, address, handle, request, false, cx);
         }
         Sequel::Flush
     }
@@ -237,7 +237,7 @@ impl Topics {
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        requests::route(self.ready(), address, handle, request, cx);
+        requests::route(self.ready(), address, handle, request, false, cx);
     }
 
     /// Takes a request from a consumer that has been sent away.

@@ -30,7 +30,9 @@ pub async fn status(api: Api, names: Names) -> Answer {
         "SUCCESS"
     };
     let uncompacted = |report: &TopicReport| {
-        report.compaction.map_or_else(|| report.ledgers.iter().map(|it| it.bytes).sum(), |it| it.uncompacted_bytes)
+        report
+            .compaction
+            .map_or_else(|| report.ledgers.iter().map(|it| it.bytes).sum(), |it| it.uncompacted_bytes)
     };
     Ok(Json(json!({
         "status": status,

@@ -135,12 +135,15 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
         return Err(too_crowded());
     }
     let publishers = report.producers.iter().filter(|_| !options.exclude_publishers).map(|producer| {
-        with_client(&producer.client, json!({
-            "producerName": producer.name,
-            "msgRateIn": producer.rate.messages,
-            "msgThroughputIn": producer.rate.bytes,
-            "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
-        }))
+        with_client(
+            &producer.client,
+            json!({
+                "producerName": producer.name,
+                "msgRateIn": producer.rate.messages,
+                "msgThroughputIn": producer.rate.bytes,
+                "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
+            }),
+        )
     });
     let subscriptions =
         report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each, options)));
@@ -190,12 +193,15 @@ fn by_reason(drops: Drops) -> Value {
 
 fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Value {
     let consumers = report.consumers.iter().filter(|_| !options.exclude_consumers).map(|consumer| {
-        with_client(&consumer.client, json!({
-            "consumerName": consumer.name,
-            "availablePermits": consumer.permits.min(i32::MAX.into()),
-            "unackedMessages": consumer.unacked,
-            "lastAckedTimestamp": consumer.last_acked_at.map_or(0, |time| time.0),
-        }))
+        with_client(
+            &consumer.client,
+            json!({
+                "consumerName": consumer.name,
+                "availablePermits": consumer.permits.min(i32::MAX.into()),
+                "unackedMessages": consumer.unacked,
+                "lastAckedTimestamp": consumer.last_acked_at.map_or(0, |time| time.0),
+            }),
+        )
     });
     json!({
         "type": report.kind.as_deref().unwrap_or("None"),

@@ -21,7 +21,7 @@ const WORST_PARTITIONS: usize = 10;
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Summary<'a> {
-    rates: Traffic<f64>,
+    rates: Traffic<f32>,
     stored_bytes: u64,
     producers: usize,
     subscriptions: Vec<Subscription<'a>>,
@@ -102,10 +102,18 @@ impl<'a> Summary<'a> {
                 subscriptions.entry(&part.name).or_default().add(part);
                 for consumer in &part.consumers {
                     let identity = Identity::of(part, consumer);
-                    consumers.entry(identity).or_insert_with(|| Consumer::new(identity)).add(part, consumer, now);
+                    consumers
+                        .entry(identity)
+                        .or_insert_with(|| Consumer::new(identity))
+                        .add(part, consumer, now);
                 }
                 let (subscription, backlog) = (&*part.name, part.backlog_messages);
-                lags.extend(part.waiting_since.map(|waiting_since| Lag { topic, subscription, backlog, waiting_since }));
+                lags.extend(part.waiting_since.map(|waiting_since| Lag {
+                    topic,
+                    subscription,
+                    backlog,
+                    waiting_since,
+                }));
             }
         }
         for identity in consumers.keys() {
@@ -113,11 +121,12 @@ impl<'a> Summary<'a> {
         }
         let mut consumers = Vec::from_iter(consumers.into_values());
         consumers.sort_by_key(|consumer| Reverse(consumer.silent_seconds.unwrap_or(0)));
-        let omits_consumers = consumers.len() > CONSUMERS_MAX || reports.iter().any(|report| report.omits_consumers);
+        let omits_consumers =
+            consumers.len() > CONSUMERS_MAX || reports.iter().any(|report| report.omits_consumers);
         consumers.truncate(CONSUMERS_MAX);
         lags.sort_by_key(|lag| lag.waiting_since);
         lags.truncate(WORST_PARTITIONS);
-        let rate = |of: fn(&Traffic<f64>) -> f64| reports.iter().map(|report| of(&report.rates)).sum();
+        let rate = |of: fn(&Traffic<f32>) -> f32| reports.iter().map(|report| of(&report.rates)).sum();
         Self {
             rates: Traffic {
                 messages_in: rate(|it| it.messages_in),
@@ -162,7 +171,14 @@ impl<'a> Identity<'a> {
 
 impl<'a> Consumer<'a> {
     fn new(identity: Identity<'a>) -> Self {
-        Self { identity, partitions: 0, unacked: 0, connected_at: None, last_acked_at: None, silent_seconds: None }
+        Self {
+            identity,
+            partitions: 0,
+            unacked: 0,
+            connected_at: None,
+            last_acked_at: None,
+            silent_seconds: None,
+        }
     }
 
     fn add(&mut self, subscription: &SubscriptionReport, part: &ConsumerReport, now: WallTime) {
@@ -173,7 +189,10 @@ impl<'a> Consumer<'a> {
         self.last_acked_at = self.last_acked_at.max(part.last_acked_at);
         // It cannot have held a message since before it came, or since before any was waiting.
         if let Some(connected_at) = connected_at.filter(|_| part.unacked > 0) {
-            let since = [part.last_acked_at, subscription.waiting_since].into_iter().flatten().fold(connected_at, Ord::max);
+            let since = [part.last_acked_at, subscription.waiting_since]
+                .into_iter()
+                .flatten()
+                .fold(connected_at, Ord::max);
             self.silent_seconds = self.silent_seconds.max(Some(now.0.saturating_sub(since.0) / 1000));
         }
     }

@@ -62,7 +62,10 @@ impl Client {
     pub(super) fn on_arrival(&mut self, arrival: Arrival, notices: &mut Vec<Notice>) {
         match arrival {
             Arrival::Frame(link, frame) => match frame.command {
-                Command::SendReceipt(_) | Command::Message(_) | Command::AckResponse(_) | Command::GetLastMessageIdResponse(_) => {
+                Command::SendReceipt(_)
+                | Command::Message(_)
+                | Command::AckResponse(_)
+                | Command::GetLastMessageIdResponse(_) => {
                     notices.push(Notice::Frame(frame));
                 }
                 command => self.on_command(link, command, notices),

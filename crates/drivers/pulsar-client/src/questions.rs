@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use pulsar_wire::{Command, GetSchema, GetSchemaResponse, Lookup, LookupOutcome, NO_REQUEST, PartitionedMetadata, Schema, ServerError};
+use pulsar_wire::{
+    Command, GetSchema, Lookup, LookupOutcome, NO_REQUEST, PartitionedMetadata, Schema, ServerError,
+};
 use transport::ConnectionId;
 
 use crate::clock::{Clock, SECOND};
@@ -53,11 +55,17 @@ impl Questions {
     }
 
     /// One version of a topic's schema. The inner error is the broker's refusal.
-    pub fn schema_of(&mut self, topic: &str, version: &[u8]) -> Result<Result<Schema, (ServerError, String)>> {
-        let question = GetSchema { topic: topic.into(), schema_version: Some(version.to_vec().into()), request_id: 0 };
+    pub fn schema_of(
+        &mut self,
+        topic: &str,
+        version: &[u8],
+    ) -> Result<Result<Schema, (ServerError, String)>> {
+        let question =
+            GetSchema { topic: topic.into(), schema_version: Some(version.to_vec().into()), request_id: 0 };
         Ok(match self.ask(vec![question.into()])?.swap_remove(0) {
-            Command::GetSchemaResponse(GetSchemaResponse { schema: Some(schema), .. }) => Ok(schema),
-            Command::GetSchemaResponse(answer) => Err((answer.error(), answer.message().into())),
+            Command::GetSchemaResponse(mut answer) => {
+                answer.schema.take().ok_or_else(|| (answer.error(), answer.message().into()))
+            }
             Command::Error(error) => Err((error.error(), error.message)),
             other => Err((ServerError::Unknown, format!("the answer was {other:?}"))),
         })

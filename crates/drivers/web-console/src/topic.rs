@@ -53,7 +53,9 @@ async fn describe(api: &Api, console: &Console, topic: &TopicName) -> Result<Val
     let members = api.members(topic).await?;
     if members[0] != *topic {
         let reports = summary::inspect(api, &members).await?;
-        return Ok(json!({ "topic": topic, "partitions": members.len(), "summary": Summary::of(&members, &reports) }));
+        return Ok(
+            json!({ "topic": topic, "partitions": members.len(), "summary": Summary::of(&members, &reports) }),
+        );
     }
     let shard = shard_of(api, topic).await?;
     let report = api.inspect(topic, false).await?;

@@ -66,7 +66,7 @@ impl Step {
         Ok(vec![
             Figure::at_most(&format!("{name}: broken promises"), broken as f64, 0.0),
             Figure::at_most(
-                format!("{name}: worst stall, s"),
+                &format!("{name}: worst stall, s"),
                 report.worst_stall_seconds(),
                 self.stall_seconds,
             ),

@@ -106,7 +106,9 @@ impl Door {
             Some(_) | None => lane,
         });
         if wanted.as_ref().is_some_and(|lane| lane.contains('/')) {
-            return Err(refuse(not_allowed("proxy_to_broker_url must be HOST:PORT, or the URL that a lookup gave")));
+            return Err(refuse(not_allowed(
+                "proxy_to_broker_url must be HOST:PORT, or the URL that a lookup gave",
+            )));
         }
         let earlier = Mark::take(connect, self.cluster);
         if let Some(refusal) = Command::Connect(connect.clone()).refuse_options() {

@@ -18,7 +18,7 @@ pub fn resume(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         for (request, charge) in requests {
             drop(charge);
             if shard.roster.get(address) == Some(handle) {
-                requests::route(shard, address, handle, request, cx);
+                requests::route(shard, address, handle, request, true, cx);
             } else {
                 relayed_requests::on_late_request(shard, address, request, cx);
             }

@@ -98,7 +98,9 @@ impl Subscription {
             permits: consumer.permits.total(),
             unacked: self.unacked_by(consumer),
             active: self.consumers.active() == Some(consumer.handle),
-            last_acked_at: shared.attachments[consumer.handle].acked_at.filter(|_| shared.level >= Level::TWO),
+            last_acked_at: shared.attachments[consumer.handle]
+                .acked_at
+                .filter(|_| shared.level >= Level::TWO),
         };
         SubscriptionReport {
             name: self.name.clone(),

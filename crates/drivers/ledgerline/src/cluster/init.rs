@@ -204,7 +204,8 @@ impl Args {
         )?;
         // A vault that is not here may be made later, or lie on the nodes' own machines.
         if let Some(vault) = vault.filter(|vault| vault.exists()) {
-            let hosts = Role::START_ORDER.into_iter().flat_map(|role| layout.of(role)).map(|place| &place.host);
+            let hosts =
+                Role::START_ORDER.into_iter().flat_map(|role| layout.of(role)).map(|place| &place.host);
             let missing = hosts.filter(|host| !host_dir(vault, host).is_dir()).map(|host| host.bare());
             let missing = Vec::from_iter(std::collections::BTreeSet::from_iter(missing)).join(",");
             let vault = vault.display();

@@ -36,7 +36,8 @@ impl Copying {
                     self.held = metric(&node, "ledgerline_storage_stored_bytes").await;
                 }
             } else if let Some(pulled) = metric(&node, "ledgerline_storage_pulled_bytes_total").await {
-                self.copied += self.counters.insert(name, pulled).map_or(0, |before| pulled.saturating_sub(before));
+                self.copied +=
+                    self.counters.insert(name, pulled).map_or(0, |before| pulled.saturating_sub(before));
             }
         }
         self.measured_at = Some(Instant::now());
@@ -49,7 +50,8 @@ impl Copying {
         if self.copied == 0 {
             return so_far;
         }
-        let minutes = self.began.elapsed().as_secs_f64() / 60.0 * (held - self.copied) as f64 / self.copied as f64;
+        let minutes =
+            self.began.elapsed().as_secs_f64() / 60.0 * (held - self.copied) as f64 / self.copied as f64;
         format!("{so_far}, up to {} min left at this pace", minutes.ceil())
     }
 }

@@ -149,8 +149,11 @@ pub fn run(command: &Command) -> Result<()> {
     };
     let cluster = rest::locate(url.clone(), access.dir.clone(), access.etcd.clone())?;
     let path = format!("operator/{name}/limits");
-    let ask = |api: &rest::Client, query| anyhow::Ok(serde_json::from_value::<Stored>(api.get(&format!("{path}{query}"))?)?);
-    let is_an_operators = (cluster.dir.is_some() || !cluster.etcd.is_empty()) && credentials::client_token().is_none();
+    let ask = |api: &rest::Client, query| {
+        anyhow::Ok(serde_json::from_value::<Stored>(api.get(&format!("{path}{query}"))?)?)
+    };
+    let is_an_operators =
+        (cluster.dir.is_some() || !cluster.etcd.is_empty()) && credentials::client_token().is_none();
     let stored = match command {
         Command::Set(limits) => {
             let api = rest::Client::of(&cluster)?;

@@ -85,7 +85,9 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             let json = topics::stats(api, &topic)?["subscriptions"].take();
             return Ok(Shown { text: output::subscriptions(&json), json });
         }
-        Verb::Consumers { topic } => return Ok(consumers(api.get(&format!("{}/summary", route_of(&topic)))?)),
+        Verb::Consumers { topic } => {
+            return Ok(consumers(api.get(&format!("{}/summary", route_of(&topic)))?));
+        }
         Verb::Create { subscription, earliest } => {
             let start = if earliest { EARLIEST } else { LATEST };
             api.put(&subscription.path(""), position(start, start))?;
@@ -119,12 +121,16 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
 
 fn consumers(mut summary: Value) -> Shown {
     let time = |millis: &Value| match millis.as_u64() {
-        Some(millis) => humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(millis)).to_string(),
+        Some(millis) => {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(millis)).to_string()
+        }
         None => "-".into(),
     };
     let row = |it: &Value| {
         let field = |name: &str| output::text(&it[name]);
-        let silence = it["silentSeconds"].as_u64().map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
+        let silence = it["silentSeconds"]
+            .as_u64()
+            .map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
         [
             field("subscription"),
             field("name"),
@@ -140,7 +146,17 @@ fn consumers(mut summary: Value) -> Shown {
     if summary["omitsConsumers"] == true {
         eprintln!("There are more consumers than can be listed.");
     }
-    let header = ["SUBSCRIPTION", "CONSUMER", "NO ACK FOR", "UNACKED", "LAST ACK", "ADDRESS", "SUBJECT", "CLIENT", "CONNECTED"];
+    let header = [
+        "SUBSCRIPTION",
+        "CONSUMER",
+        "NO ACK FOR",
+        "UNACKED",
+        "LAST ACK",
+        "ADDRESS",
+        "SUBJECT",
+        "CLIENT",
+        "CONNECTED",
+    ];
     let json = summary["consumers"].take();
     Shown { text: output::table(header, output::items(&json).map(row)), json }
 }

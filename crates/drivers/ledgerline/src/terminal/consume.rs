@@ -8,8 +8,8 @@ use message::{BatchEntries, Body, Metadata};
 use pulsar_client::clock::{MILLISECOND, Nanos};
 use pulsar_client::{Handle, Id, Notice, Request, Sharing};
 use pulsar_wire::{
-    Ack, AckId, AckType, Command, Flow, Frame, GetLastMessageId, InitialPosition, Message, MessageId, SubType,
-    Subscribe,
+    Ack, AckId, AckType, Command, Flow, Frame, GetLastMessageId, InitialPosition, Message, MessageId,
+    SubType, Subscribe,
 };
 use records::TopicName;
 
@@ -74,8 +74,9 @@ struct Consumer<'a> {
 pub fn run(args: Args) -> Result<()> {
     let name = format!("terminal-{:016x}", rand::random::<u64>());
     let all = |count| args.span.check_for_partitions().map(|()| 0..count);
-    let session =
-        Session::open(&args.connection, all, |topic| Request::Subscribe(Box::new(subscribe(&args, topic, &name))))?;
+    let session = Session::open(&args.connection, all, |topic| {
+        Request::Subscribe(Box::new(subscribe(&args, topic, &name)))
+    })?;
     let partition = Partition { last_read: None, end: args.span.end(), permits_used: 0, acks_unanswered: 0 };
     let mut consumer = Consumer {
         args: &args,
@@ -90,7 +91,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     match consumer.run() {
         // The next program in the pipeline has had enough.
-        Err(error) if error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == ErrorKind::BrokenPipe) => {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(|error: &io::Error| error.kind() == ErrorKind::BrokenPipe) =>
+        {
             Ok(())
         }
         outcome => outcome,
@@ -175,7 +180,9 @@ impl Consumer<'_> {
                     partition.end.learn(&answer, partition.last_read);
                 }
             }
-            Notice::Frame(Frame { command: Command::Message(message), body: Some(body) }) if self.left > 0 => {
+            Notice::Frame(Frame { command: Command::Message(message), body: Some(body) })
+                if self.left > 0 =>
+            {
                 self.on_message(&message, &body)?;
             }
             _ => {}
@@ -185,9 +192,12 @@ impl Consumer<'_> {
 
     fn on_message(&mut self, message: &Message, body: &Body) -> Result<()> {
         let (handle, id, metadata) = (message.consumer_id as Handle, message.message_id, body.metadata()?);
-        let Some(partition) = self.partitions.get_mut(handle) else { bail!("a message came for no consumer of ours") };
+        let Some(partition) = self.partitions.get_mut(handle) else {
+            bail!("a message came for no consumer of ours")
+        };
         partition.permits_used += metadata.message_count();
-        let (is_wanted, used) = (partition.end.includes(id) && Id::of(id) > partition.last_read, partition.permits_used);
+        let (is_wanted, used) =
+            (partition.end.includes(id) && Id::of(id) > partition.last_read, partition.permits_used);
         if self.args.subscription.is_none() && Id::of(id) > partition.last_read {
             partition.last_read = Id::of(id);
             partition.end.pass(Id::of(id));
@@ -201,7 +211,11 @@ impl Consumer<'_> {
         }
         let Some(plain) = body.uncompressed(&metadata).filter(|_| metadata.chunk.is_none()) else {
             let why = if metadata.is_encrypted { "encrypted" } else { "chunked, or cannot be decompressed" };
-            bail!("message {id} is {why}, and stays unacked; read it with a Pulsar client");
+            bail!(
+                "message {}:{} is {why}, and stays unacked; read it with a Pulsar client",
+                id.ledger,
+                id.entry
+            );
         };
         let singles = singles(body, &metadata, &plain)?;
         // A bit for each message, set until it is printed. The broker names them if some were acked before.
@@ -211,7 +225,8 @@ impl Consumer<'_> {
         }
         for (index, single) in singles.iter().enumerate() {
             let bit = 1 << (index % 64);
-            if let Some(word) = unacked.get_mut(index / 64).filter(|word| **word & bit != 0 && self.left > 0) {
+            if let Some(word) = unacked.get_mut(index / 64).filter(|word| **word & bit != 0 && self.left > 0)
+            {
                 self.printer.print(&self.session.topics[handle], (id, index), &metadata, single)?;
                 *word &= !bit;
                 self.left -= 1;
@@ -234,7 +249,8 @@ impl Consumer<'_> {
             self.unconfirmed.insert(request_id, (handle, id.clone()));
         }
         self.partitions[handle].acks_unanswered += u64::from(self.session.client.is_attached(handle));
-        let ack = Ack { consumer_id: handle as u64, ids: vec![id], request_id: Some(request_id), ..Ack::default() };
+        let ack =
+            Ack { consumer_id: handle as u64, ids: vec![id], request_id: Some(request_id), ..Ack::default() };
         self.session.client.send(handle, &ack.into(), None);
     }
 
@@ -244,9 +260,17 @@ impl Consumer<'_> {
         let consumer_id = handle as u64;
         if let Some(id) = last_read {
             let (ids, ack_type) = (vec![AckId::new(id.ledger(), id.entry())], AckType::Cumulative.into());
-            self.session.client.send(handle, &Ack { consumer_id, ids, ack_type, ..Ack::default() }.into(), None);
+            self.session.client.send(
+                handle,
+                &Ack { consumer_id, ids, ack_type, ..Ack::default() }.into(),
+                None,
+            );
         }
-        self.session.client.send(handle, &GetLastMessageId { consumer_id, request_id: consumer_id }.into(), None);
+        self.session.client.send(
+            handle,
+            &GetLastMessageId { consumer_id, request_id: consumer_id }.into(),
+            None,
+        );
     }
 
     fn grant(&mut self, handle: Handle, permits: u32) {
@@ -260,7 +284,8 @@ impl Consumer<'_> {
 /// The messages of an entry, whose payload is `plain`.
 fn singles<'a>(body: &Body, metadata: &Metadata<'a>, plain: &'a [u8]) -> Result<Vec<Single<'a>>> {
     if metadata.batch_size.is_none() {
-        let properties = body.properties().into_iter().map(|pair| (pair.key.into(), pair.value.into())).collect();
+        let properties =
+            body.properties().into_iter().map(|pair| (pair.key.into(), pair.value.into())).collect();
         return Ok(vec![Single { key: metadata.partition_key, properties, payload: plain }]);
     }
     let mut batch = BatchEntries::new(plain);

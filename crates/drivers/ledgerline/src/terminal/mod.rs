@@ -81,7 +81,9 @@ impl Brokers {
         let began = Instant::now();
         loop {
             match Questions::new(&self.url).and_then(|mut broker| question(&mut broker)) {
-                Err(_) if began.elapsed() < Duration::from_nanos(self.patience) => thread::sleep(ASK_AGAIN_AFTER),
+                Err(_) if began.elapsed() < Duration::from_nanos(self.patience) => {
+                    thread::sleep(ASK_AGAIN_AFTER)
+                }
                 outcome => return outcome,
             }
         }

@@ -79,7 +79,13 @@ impl Printer {
             serde_json::to_writer(&mut self.out, &line).map_err(io::Error::from)?;
         } else {
             if self.format.verbose {
-                write!(self.out, "{id}\t{}\t", String::from_utf8_lossy(message.key.unwrap_or_default()))?;
+                write!(
+                    self.out,
+                    "{}:{}\t{}\t",
+                    id.ledger,
+                    id.entry,
+                    String::from_utf8_lossy(message.key.unwrap_or_default())
+                )?;
             }
             self.out.write_all(message.payload)?;
         }
@@ -100,9 +106,9 @@ impl Printer {
         let decoded = match metadata.schema_version {
             [] => str::from_utf8(message.payload).map(Value::from).map_err(|_| None),
             version => match self.decoder(topic, version)? {
-                Some(decoder) => {
-                    decoder.decode(message.payload).map_err(|why| Some(format!("it does not fit its schema: {why}")))
-                }
+                Some(decoder) => decoder
+                    .decode(message.payload)
+                    .map_err(|why| Some(format!("it does not fit its schema: {why}"))),
                 None => Err(Some("its schema no longer exists".into())),
             },
         };
@@ -113,7 +119,7 @@ impl Printer {
         let time = UNIX_EPOCH + Duration::from_millis(metadata.publish_time.min(MILLIS_MAX));
         Ok(Line {
             topic: topic.as_str(),
-            id: id.to_string(),
+            id: format!("{}:{}", id.ledger, id.entry),
             index,
             publish_time: humantime::format_rfc3339_millis(time).to_string(),
             producer: metadata.producer_name,
@@ -134,7 +140,12 @@ impl Printer {
             });
             let decoder = schema.with_context(|| format!("cannot read a schema of {topic}"))?.map(|schema| {
                 let properties = schema.properties.into_iter().map(|pair| (pair.key, pair.value)).collect();
-                Decoder::lasting(Schema { kind: schema.kind, definition: schema.data, name: schema.name, properties })
+                Decoder::lasting(Schema {
+                    kind: schema.kind,
+                    definition: schema.data,
+                    name: schema.name,
+                    properties,
+                })
             });
             self.decoders.insert(version.to_vec(), decoder);
         }

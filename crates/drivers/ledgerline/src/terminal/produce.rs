@@ -38,7 +38,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mut session = Session::open(&args.connection, choose, |topic| {
         let producer_name = Some(name.clone());
-        Request::Produce(Box::new(Producer { topic: topic.to_string(), producer_name, ..Producer::default() }))
+        Request::Produce(Box::new(Producer {
+            topic: topic.to_string(),
+            producer_name,
+            ..Producer::default()
+        }))
     })?;
     let (input, mut more) = (input(args.messages), true);
     let (mut pending, mut published) = (VecDeque::new(), 0);

@@ -25,7 +25,8 @@ pub struct Span {
 impl Span {
     /// An ID means something in one partition only.
     pub fn check_for_partitions(&self) -> Result<()> {
-        let is_id = |place| matches!(place, Some(Place::Id(ledger, _)) if ![EARLIEST, LATEST].contains(&ledger));
+        let is_id =
+            |place| matches!(place, Some(Place::Id(ledger, _)) if ![EARLIEST, LATEST].contains(&ledger));
         ensure!(
             !is_id(self.from) && !is_id(self.to),
             "the topic has partitions, and each has its own ids; name one as TOPIC-partition-N, or give a time"
@@ -34,7 +35,11 @@ impl Span {
     }
 
     pub fn first_id(&self) -> Option<MessageId> {
-        if let Some(Place::Id(ledger, entry)) = self.from { Some(MessageId::new(ledger, entry)) } else { None }
+        if let Some(Place::Id(ledger, entry)) = self.from {
+            Some(MessageId::new(ledger, entry))
+        } else {
+            None
+        }
     }
 
     /// How far back a reader must start if it attaches within `patience_seconds`. What that brings too much is not printed.
@@ -45,7 +50,8 @@ impl Span {
 
     /// The publish times to print. They need not rise within a topic, so a late one does not end the reading.
     pub fn times(&self) -> Range<u64> {
-        let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let millis =
+            |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let of = |place| if let Some(Place::Time(time)) = place { Some(millis(time)) } else { None };
         of(self.from).unwrap_or(0)..of(self.to).unwrap_or(u64::MAX)
     }
