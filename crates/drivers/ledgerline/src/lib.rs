@@ -13,6 +13,7 @@ mod meta;
 mod place;
 mod process;
 mod rest;
+mod retention;
 mod security;
 mod settings;
 mod standalone;
@@ -87,7 +88,7 @@ enum Command {
     Security(security::Command),
     /// Show or set how long a namespace keeps its messages.
     #[command(subcommand)]
-    Retention(maintenance::retention::Command),
+    Retention(retention::Command),
     /// Print a script that makes a shell complete these commands: source <(ledgerline completions bash).
     Completions { shell: clap_complete::Shell },
 }
@@ -121,7 +122,7 @@ pub fn main() -> ExitCode {
         Command::Storage(args) => storage::run(&args),
         Command::Security(command) => security::run(command),
         Command::Meta(args) => meta::run(&args),
-        Command::Retention(command) => maintenance::retention::run(&command),
+        Command::Retention(command) => retention::run(&command),
     };
     match outcome {
         Ok(()) => {

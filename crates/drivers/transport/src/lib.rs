@@ -50,6 +50,7 @@ mod logged_once;
 pub mod logins;
 mod names;
 mod network;
+pub mod node_build;
 mod output;
 mod outside;
 pub mod own_core;

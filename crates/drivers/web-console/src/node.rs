@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use ledger::Incarnation;
 pub use records::Role;
-use transport::build::Build;
 use transport::call::Connection;
+use transport::node_build::Build;
 
 use crate::bulletin::Bulletin;
 use crate::forecast::Forecast;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use topics::TopTen;
 use topics::census::Lag;
 use transport::Clock;
-use transport::build::Build;
+use transport::node_build::Build;
 
 use crate::node::{Node, Role};
 use crate::survey::{PUBLISH_TIME, PULLED, Survey};

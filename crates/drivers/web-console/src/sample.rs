@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use transport::build::Build;
+use transport::node_build::Build;
 
 #[derive(Default)]
 pub struct Sample {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use transport::build::Build;
+use transport::node_build::Build;
 
 use super::daemon::Daemon;
 use super::selection::Selection;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use records::Role;
 use serde_json::Value;
-use transport::build::Build;
+use transport::node_build::Build;
 
 use crate::rest::Client;
 use crate::rest::output::{self, items, text};

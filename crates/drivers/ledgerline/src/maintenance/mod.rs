@@ -11,7 +11,6 @@ pub mod finalize;
 pub mod forget;
 mod rebuildable;
 mod reliance;
-pub mod retention;
 pub mod retire;
 pub mod skip_absent;
 mod spread;
@@ -53,7 +52,8 @@ impl Access {
         Self { dir: Some(dir), etcd: Vec::new() }
     }
 
-    fn flags(&self) -> Context {
+    /// The cluster that the flags name, if they name one.
+    pub fn flags(&self) -> Context {
         Context { dir: self.dir.clone(), etcd: self.etcd.clone(), ..Context::default() }
     }
 
@@ -87,7 +87,8 @@ pub fn broker_urls(members: &[String]) -> Result<Vec<String>> {
     run_at(members, async |etcd| running_brokers(&etcd).await)
 }
 
-async fn running_brokers(etcd: &Client) -> Result<Vec<String>> {
+/// The same, for a command that has reached etcd already.
+pub async fn running_brokers(etcd: &Client) -> Result<Vec<String>> {
     let brokers = metadata::cluster::brokers(etcd).await?;
     anyhow::ensure!(!brokers.is_empty(), "nothing was changed: this takes a broker, and none is running");
     Ok(brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect())

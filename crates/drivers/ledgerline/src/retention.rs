@@ -13,7 +13,7 @@ use records::{BacklogPolicy, LimitKinds, Retention};
 use serde_json::{Value, json};
 use transport::credentials;
 
-use super::Access;
+use crate::maintenance::{Access, running_brokers};
 use crate::rest::{self, whole_seconds};
 
 #[derive(clap::Subcommand)]
@@ -136,7 +136,7 @@ impl Limits {
 
 /// Asks one of the brokers that etcd lists.
 async fn post(etcd: &metadata::Client, namespace: &str, route: &str, body: Value) -> Result<()> {
-    let urls = super::running_brokers(etcd).await?;
+    let urls = running_brokers(etcd).await?;
     let path = format!("operator/{namespace}/{route}");
     tokio::task::spawn_blocking(move || rest::Client::new(urls).post(&path, body)).await?.map(drop)
 }
@@ -147,7 +147,8 @@ pub fn run(command: &Command) -> Result<()> {
         Command::Set(Limits { namespace, .. }) => (namespace, false),
         Command::Confirm(confirmation) => return confirm(confirmation),
     };
-    let cluster = rest::locate(url.clone(), access.dir.clone(), access.etcd.clone())?;
+    let flags = access.flags();
+    let cluster = rest::locate(url.clone(), flags.dir, flags.etcd)?;
     let path = format!("operator/{name}/limits");
     let ask = |api: &rest::Client, query| {
         anyhow::Ok(serde_json::from_value::<Stored>(api.get(&format!("{path}{query}"))?)?)
