@@ -270,6 +270,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A schema of 256 KB took 898 MiB to parse](schema-names-copied-their-namespace.md)
 - [A schema that came with a message was not translated for the feed](a-schema-by-message-was-not-translated.md)
 - [A schema that was uploaded before its feed took a spent number](an-early-upload-took-a-spent-number.md)
+- [A scrub vouched for a volume that it had passed over](a-scrub-passed-over-a-volume.md)
 - [A second damaged entry beside the first was not reported](spreading-damage-was-not-reported.md)
 - [A second upload dropped what restore points needed](a-second-upload-dropped-trimmed-ledgers.md)
 - [A seek by time in a feed also brings messages that were published earlier](a-feeds-seek-goes-by-the-brokers-time.md)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::archive::Name;
 use ledger::scrub::{Progress, Round, State, Step};
-use ledger::{ClosedGeneration, ClusterId, GenerationId, ShardId, WallTime};
+use ledger::{ClosedGeneration, ClusterId, GenerationId, Ranges, ShardId, WallTime};
 use probe::Bug;
 
 use crate::archive::Archive;
@@ -86,8 +86,11 @@ impl<B: Bucket> Archive<B> {
             if name.is_index && !(is_begun && probe::planted(Bug::ScrubSkipsWhatWasMerged)) {
                 match unless_damaged(self.cached_head(name).await)? {
                     Ok(head) => parts.extend(head.originals.iter().filter(|original| original.last > *last)),
-                    // Its own check passes only if all that it leads to has been given up.
-                    Err(_) => parts = vec![name],
+                    // The head may be back at the next request, but nothing that it leads to would have been read.
+                    Err(error) if record.lacking(&Ranges::new()).next().is_some() => {
+                        return Ok(Some((record.id, error)));
+                    }
+                    Err(_) => parts.clear(),
                 }
             }
             for part in parts {
