@@ -55,6 +55,8 @@ const MARGIN: Duration = Duration::from_micros(200);
 /// The window grows quickly up to this part of the size that last did harm, and then slowly, so that it hardly overshoots.
 const SAFE_SHARE: f64 = 0.85;
 const QUICK_GROWTH: f64 = 1.25;
+/// A large window may be about to fill a link, and a quarter too much would queue there for 6 ms in each tick.
+const LARGE_GROWTH: f64 = 1.1;
 const SLOW_GROWTH: f64 = 1.015;
 const SHRINKING: f64 = 0.75;
 
@@ -245,7 +247,8 @@ impl Sizing {
             self.safe_window = SAFE_SHARE * self.window;
             self.window *= SHRINKING;
         } else {
-            self.window = (QUICK_GROWTH * self.window).min(self.safe_window).max(SLOW_GROWTH * self.window);
+            let growth = if self.window < WINDOW_UNUSED_MAX { QUICK_GROWTH } else { LARGE_GROWTH };
+            self.window = (growth * self.window).min(self.safe_window).max(SLOW_GROWTH * self.window);
         }
         let started = self.tick.started as f64 * HORIZON.div_duration_f64(length);
         let by_rate = (self.rate_max() * HORIZON.as_secs_f64()).min(WINDOW_UNUSED_MAX.max(2.0 * started));

@@ -1,6 +1,7 @@
 //! The window beside a model of one link, which publishes and reads share in the order of their coming.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::*;
 use crate::shared::Latencies;
@@ -27,6 +28,8 @@ struct Lane {
     /// If it is 1, there are ten in each.
     millis_per_publish: u64,
     sync: Duration,
+    /// Whether the time of a sync varies, as on a disk that others share.
+    is_noisy: bool,
     link_per_second: u64,
     link_free_at: Time,
     answers: VecDeque<(Time, usize)>,
@@ -46,6 +49,7 @@ impl Lane {
             latencies: Latencies::default(),
             millis_per_publish: 1,
             sync: 5 * MILLI,
+            is_noisy: false,
             link_per_second: link_megabytes * MEGABYTE,
             link_free_at: Time::default(),
             answers: VecDeque::new(),
@@ -77,13 +81,26 @@ impl Lane {
         reader.admission = Some(admission);
     }
 
+    /// If it is noisy, that changes by up to a third every 20 ms, and is doubled one time in thirty.
+    fn sync_now(&self) -> Duration {
+        let mut hasher = DefaultHasher::new();
+        (self.now.0 / 20_000).hash(&mut hasher);
+        let draw = hasher.finish();
+        let factor = if draw.is_multiple_of(30) {
+            2.0
+        } else {
+            0.67 + (draw >> 32) as f64 / f64::from(u32::MAX) * 0.66
+        };
+        if self.is_noisy { self.sync.mul_f64(factor) } else { self.sync }
+    }
+
     /// Returns the megabytes a second that were read, and the publishes' p99 over that of a lane without backlogs.
     fn run(&mut self, seconds: u64) -> (u64, f64) {
         self.readers.iter_mut().for_each(|reader| reader.weight_read = 0);
         let mut times = Vec::new();
         for _ in 0..seconds * 1000 {
             self.now = self.now + MILLI;
-            let took = self.sync + (self.link_free_at - self.now);
+            let took = self.sync_now() + (self.link_free_at - self.now);
             if (self.now.0 / 1000).is_multiple_of(self.millis_per_publish) {
                 (0..if self.millis_per_publish == 1 { 10 } else { 1 })
                     .for_each(|_| self.latencies.record(took));
@@ -132,6 +149,22 @@ fn without_a_limit_backlogs_take_most_of_any_link_and_publishes_hardly_notice() 
         lane.add(200, Reader::default);
         let (rate, slowdown) = lane.run(30);
         assert!(rate >= link_megabytes / 2 && slowdown <= 1.2, "{link_megabytes}: {rate} {slowdown}");
+    }
+}
+
+#[test]
+fn beside_a_noisy_disk_backlogs_neither_stall_nor_overshoot() {
+    for link_megabytes in [125, 400, 1250] {
+        let mut lane = Lane::limited_to(u64::MAX, link_megabytes);
+        lane.is_noisy = true;
+        let quiet = lane.run(10).1;
+        lane.add(200, Reader::default);
+        for (rate, slowdown) in [lane.run(3), lane.run(30)] {
+            assert!(
+                rate >= link_megabytes / 2 && slowdown <= 1.2 * quiet,
+                "{link_megabytes}: {rate} {slowdown}"
+            );
+        }
     }
 }
 
