@@ -238,6 +238,7 @@ impl Sizing {
     fn resize(&mut self, publishes: Publishes, length: Duration) {
         let rate_min = self.owed_per_second().max(RATE_ASSURED.min(self.weight_per_second_max / 8.0));
         let least = (rate_min * HORIZON.as_secs_f64()).clamp(WINDOW_MIN, WINDOW_MAX);
+        let before = self.window;
         if !self.tick.has_demand {
             self.window *= SHRINKING;
             if self.window <= least {
@@ -247,19 +248,26 @@ impl Sizing {
             self.safe_window = SAFE_SHARE * self.window;
             self.window *= SHRINKING;
         } else {
+            if publishes.count >= TICK_PUBLISHES && publishes.are_quick() && !self.are_slowed(publishes) {
+                // Such publishes have room to show harm before it matters, and the last harm may have been chance.
+                self.safe_window = self.safe_window.max(LARGE_GROWTH * self.window);
+            }
             let growth = if self.window < WINDOW_UNUSED_MAX { QUICK_GROWTH } else { LARGE_GROWTH };
             self.window = (growth * self.window).min(self.safe_window).max(SLOW_GROWTH * self.window);
         }
         let started = self.tick.started as f64 * HORIZON.div_duration_f64(length);
         let by_rate = (self.rate_max() * HORIZON.as_secs_f64()).min(WINDOW_UNUSED_MAX.max(2.0 * started));
         let most = by_rate.max(2.0 * self.tick.used_max as f64);
-        self.window = self.window.min(most).clamp(least, WINDOW_MAX);
+        // A reader that pauses for a moment should not have to begin again.
+        self.window = self.window.min(most.max(SHRINKING * before)).clamp(least, WINDOW_MAX);
     }
 
     fn is_harmful(&self, publishes: Publishes) -> bool {
-        if publishes.are_quick() {
-            return false;
-        }
+        !publishes.are_quick() && self.are_slowed(publishes)
+    }
+
+    /// Whether they take longer than is usual.
+    fn are_slowed(&self, publishes: Publishes) -> bool {
         let mut usual = Vec::from_iter(self.usual.iter().copied());
         usual.sort_unstable();
         let Some(&slowest) = usual.last() else { return false };

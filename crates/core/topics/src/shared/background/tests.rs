@@ -96,9 +96,13 @@ impl Lane {
 
     /// Returns the megabytes a second that were read, and the publishes' p99 over that of a lane without backlogs.
     fn run(&mut self, seconds: u64) -> (u64, f64) {
+        self.run_for(seconds * 1000)
+    }
+
+    fn run_for(&mut self, millis: u64) -> (u64, f64) {
         self.readers.iter_mut().for_each(|reader| reader.weight_read = 0);
         let mut times = Vec::new();
-        for _ in 0..seconds * 1000 {
+        for _ in 0..millis {
             self.now = self.now + MILLI;
             let took = self.sync_now() + (self.link_free_at - self.now);
             if (self.now.0 / 1000).is_multiple_of(self.millis_per_publish) {
@@ -118,7 +122,7 @@ impl Lane {
         self.window.check_invariants();
         times.sort_unstable();
         let read: u64 = self.readers.iter().map(|reader| reader.weight_read).sum();
-        (read / seconds / MEGABYTE, times[times.len() * 99 / 100].div_duration_f64(self.sync))
+        (read * 1000 / millis / MEGABYTE, times[times.len() * 99 / 100].div_duration_f64(self.sync))
     }
 }
 
@@ -163,6 +167,25 @@ fn beside_a_noisy_disk_backlogs_neither_stall_nor_overshoot() {
             assert!(
                 rate >= link_megabytes / 2 && slowdown <= 1.2 * quiet,
                 "{link_megabytes}: {rate} {slowdown}"
+            );
+        }
+    }
+}
+
+#[test]
+fn quick_publishes_stay_within_half_of_the_gate_and_a_hiccup_of_theirs_is_soon_forgotten() {
+    for link_megabytes in [125, 400, 1250] {
+        let mut lane = Lane::limited_to(u64::MAX, link_megabytes);
+        lane.sync = MILLI;
+        lane.run(1);
+        lane.add(200, Reader::default);
+        lane.sync = 10 * MILLI;
+        lane.run_for(100);
+        lane.sync = MILLI;
+        for (rate, milliseconds) in [lane.run(3), lane.run(20)] {
+            assert!(
+                rate >= link_megabytes / 2 && milliseconds <= 5.0,
+                "{link_megabytes}: {rate} {milliseconds}"
             );
         }
     }
