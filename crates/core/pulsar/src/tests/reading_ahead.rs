@@ -53,8 +53,7 @@ fn drain(rig: &mut Rig, ids: &[MessageId]) -> f64 {
 fn a_quick_consumer_has_many_reads_in_flight_whatever_order_they_are_answered_in() {
     let (mut rig, ids) = behind();
     let round_trips = drain(&mut rig, &ids);
-    // The last quarter of the reads are of the tail, and go one at a time.
-    assert!(round_trips < 0.4, "{round_trips} for each read");
+    assert!(round_trips < 0.2, "{round_trips} for each read");
 }
 
 #[test]

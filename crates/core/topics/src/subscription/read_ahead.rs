@@ -129,11 +129,12 @@ impl ReadAhead {
         let cached = round.tail.first().filter(|_| round.tail.end() > start).unwrap_or(Offset::MAX);
         let end = cached.min(round.chain.readable_end());
         // The last entries are read as a tail, which need not wait for the background window.
+        let tail_bytes = TAIL_BYTES.min(u64::from(round.cx.shared.tuning.read_bytes) / 2);
         let is_wanted = place < self.depth
             && self.parts.len() < 2 * self.depth
             && round.cx.shared.may_read_ahead(round.cx.now.time)
             && (round.chain.start()..end).contains(&start)
-            && (round.chain.stored_end() - start).saturating_mul(round.mean_bytes(start)) > TAIL_BYTES
+            && (round.chain.stored_end() - start).saturating_mul(round.mean_bytes(start)) > tail_bytes
             && round.has_page(start);
         let next = self.parts.get(place).map_or(end, |next| next.offsets.start);
         is_wanted.then(|| (place, start..end.min(next).min(round.chain.known_end(start))))
