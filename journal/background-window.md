@@ -1,7 +1,7 @@
 # The background window
 
 **Verdict: backlogs are read through one window for each lane, which follows the publishes' time and always has room for twice what the readers are owed. It stands.**
-`make drills DRILLS='catch-up short-absence drain'` measures it.
+`make drills DRILLS='catch-up short-absence drain'` measures it. Its fixed limit [has since gone](reading-ahead.md), and it grows more readily.
 
 ## The problem
 

@@ -31,7 +31,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
-[At full size](where-the-time-goes.md) the tail matters most. [The balancer now relieves starved brokers](balancer.md#it-gave-starved-brokers-more), and one topic's backlog [is now read ahead](reading-ahead.md). Neither has been timed at that size.
+[At full size](where-the-time-goes.md) the tail matters most. [The balancer now relieves starved brokers](balancer.md#it-gave-starved-brokers-more), and one topic's backlog [is now read ahead](reading-ahead.md). Neither has been timed at that size. The drills `catch-up`, `short-absence`, `drain` and `overload-on-one-core` have not run since reading and [the order of a lane's work](deliveries-first.md) changed, and the first two may now miss their limit on p99.
 
 ## The fleet
 

@@ -36,8 +36,7 @@ The plain drill comes to between 341 and 350. We have not traced the rest, or tr
 ## What is left
 
 Turns are fair between sockets and not between producers. A socket that carries many producers gets no more than one that carries
-few, so under overload its topics wait longest. And publishes outrun deliveries, so subscriptions leave an overload with a backlog,
-which they then read at the pace that spares the publishes.
+few, so under overload its topics wait longest. Publishes also outran deliveries, until [those came first](deliveries-first.md).
 
 ## A larger share for a socket that has been behind for long: no sure gain
 

@@ -9,17 +9,54 @@ One topic's backlog was read at 335 MB/s alone and 102 beside publishes, and tha
 
 ## The limit
 
-A read of 256 KiB takes about 0.7 ms from the broker's question to its answer, so one at a time gives 350 MB/s, whatever the disks can do. A disk or a link of 1 GB/s with 4 ms of latency needs 4 MB in flight. Beyond that, the lane's thread is the limit: it checks and copies each byte several times.
+One read of 256 KiB at a time gave 335 MB/s from a disk that gives over 1,200, so each took about 0.8 ms from question to answer. A disk or a link of 1 GB/s with 4 ms of latency needs 4 MB in flight. Beyond that, the lane's thread is the limit: it checks and copies each byte several times.
 
 ## The changes
 
 1. **No fixed limit.** `backlog_bytes_per_second` was 100 MB/s for each lane. [The background window](background-window.md) already follows the publishes' time, and in its model of a link it keeps their p99 within a fifth on links from 40 to 1,250 MB/s.
 2. **The window does not wait for rare publishes.** It grew once in each tick, and a tick with few publishes lasts 250 ms. Now it grows every 25 ms unless the publishes so far have suffered. Nor do publishes count as harmed while 99% of them take under 3 ms in the broker, which is half of the gate for a client.
+   While they are that quick and no slower than usual, it also forgets where it last did harm. Above 2 MB it grows by a tenth in a tick, and not by a quarter.
 3. **A storage node bisects its buffers.** Each read had walked all of its ledger's buffered entries. Entries can come in any order, so a section gets a sorted index when a read first needs it. Nothing is added to an append.
 4. **Reading ahead.** The depth doubles each time that a subscription has used a read up within 100 ms and must wait, and halves when it takes longer. So a slow consumer costs no more memory than before. Reads ahead take at most a sixth of the read budget, and pass through the background window like any other.
 5. **Large reads take turns among the holders.** Small ones keep to one, whose cache has the rest of their run.
 
+## Figures
+
+Each is one run on a machine whose 32 cores had a load of over 100, with data in memory. All but the singles ran on 12 cores at a real-time priority. So only large differences count, and what reading ahead gains from a disk is not shown. "First" is the changes above without the second paragraph of change 2.
+
+| | Before | First | Now |
+|---|--:|--:|--:|
+| One topic's backlog, MB/s | 605 | 648 | |
+| The same beside 30 MB/s of publishes; their p99 in ms | 86; 6.4 | 406; 15, and 337; 12 | 591; 7.7 |
+| 100 partitions beside those publishes | 640; 30 | | 1,285; 255 |
+| 300,000 single messages, s: alone; beside 20 publishes a second | 2.7; 7.4 | 1.8; 1.9 | |
+| 1,200 topics of one lane catch up, times the live rate | 3.8 | 5.8 | 11.5; 10.5 |
+| The worst second's publish p99 meanwhile, against 3.1 ms before it | 5.1 | 7.5 | 5.6; 5.8 |
+
+With 100 partitions the consumers filled the clients' six cores, where a real-time thread waits 100 ms for its turn. That probably explains the p99, but no run separates it from the broker's part.
+
+What each change gains alone was mostly counted, and not timed:
+
+| Change | Measure | Without | With |
+|---|---|--:|--:|
+| No fixed limit | MB/s of a link of 1,250, in the window's model | at most 100 | 1,070 |
+| Gentler growth | p99 over that of a noisy disk alone, in the first 3 s | 3.2 | 1.03 |
+| Forgetting harm | MB/s of a link of 125, in the 2 s after a hiccup | 23 | 90 |
+| Bisecting | Slots visited for 1,000 entries near the end of 82,000 | 78,000 | under 3,000 |
+| Reading ahead | Round trips for each read | 1 | under 0.2 |
+
+**The price** is that quick publishes may slow to half of the gate, where they used to be kept within a fifth of their usual time. The drills `catch-up` and `short-absence` still demand that fifth, or 1 ms, and have not run since. By the last row above they may miss it on a lane whose publishes are quick. `backlog_bytes_per_second` brings a limit back.
+
 ## Wrong guesses
 
+- "Noise on the disk will stall the window." In the model it did not. It hid the harm instead, so that the window overshot the link. What did stall it was found only by printing each tick of a real broker: one slow tick, and then seconds of slow growth beside publishes that took 0.4 ms.
+- "The window can tell a full link by how full it is itself." A tick's fullest moment varies too much. With a threshold of a tenth the rate fell to 21 MB/s, and with a fifth nothing changed.
 - "Reads ahead can use whatever budget is free." With a small budget they then passed another subscription's read that had waited, and starved it. An older test caught that.
 - "Reads of 2 MiB would do." They were slower, since nothing overlaps them and each is handled in one piece.
+
+## What is left
+
+- Only a subscription's entries in their order are read ahead. A compaction's pass, a table's blocks and delayed messages still have one read at a time.
+- While others wait for the window, a subscription has one place in its queue, and so starts one read in a turn.
+- A storage node fetches each run of 64 KiB by itself, and opens its file each time.
+- Go's reader still takes 106 ms to open. It waits for its first ack, which is the only sure proof that its application has taken a message. A grant that padding draws would come sooner, but can leave the client before the reader has noted the message. The 485 ms after a seek are a round trip for each entry, which keeps that client's queue empty. Neither is a guessed wait, and we found no cheaper proof.

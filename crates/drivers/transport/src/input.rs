@@ -232,3 +232,35 @@ impl<T> Connection<T> {
         Ok(self.unread.len() == self.unread.capacity())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::Event;
+
+    #[test]
+    fn reading_on_takes_more_than_a_share_and_queues_the_connection_only_once() {
+        const SENT: usize = 8 * SHARE_BYTES_MIN;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut network = Network::new().unwrap();
+        let id = network.connect(&listener.local_addr().unwrap().to_string(), ());
+        let mut peer = listener.accept().unwrap().0;
+        peer.write_all(&[0; SENT]).unwrap();
+        while !matches!(network.next_event(), Some(Event::Readable(_))) {
+            network.wait(Some(std::time::Duration::from_millis(1))).unwrap();
+        }
+        network.backlogged = usize::MAX;
+        let mut offered = Vec::new();
+        let mut reader = |_: &mut Network<()>, bytes: &[u8]| {
+            offered.push(bytes.len());
+            bytes.len()
+        };
+        network.read_share(id, usize::MAX, &mut reader);
+        network.read_on(id, 2 * SHARE_BYTES_MIN, &mut reader);
+        assert_eq!(offered, [SHARE_BYTES_MIN, 2 * SHARE_BYTES_MIN]);
+        assert_eq!(network.readable, [id]);
+    }
+}

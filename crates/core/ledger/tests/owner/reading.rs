@@ -185,3 +185,19 @@ fn a_read_finds_the_last_copy_on_a_node_that_has_been_declared_lost() {
         assert_eq!(cluster.take_read("old"), ["x"]);
     }
 }
+
+#[test]
+fn large_reads_of_a_backlog_take_turns_among_the_holders_and_others_keep_to_one() {
+    for (class, bytes_max, holders) in
+        [(Class::Backlog, 256 << 10, 3), (Class::Backlog, 1000, 1), (Class::Tail, 256 << 10, 1)]
+    {
+        let mut cluster = with_x_closed();
+        cluster.hold_only(READS, "old", &NODES);
+        for _ in NODES {
+            let span = Span { generation: GenerationId(1), ledger: TOPIC, entries: 0..1, bytes_max };
+            cluster.log("old").read(span, class);
+        }
+        cluster.run();
+        assert_eq!(std::collections::BTreeSet::from_iter(cluster.held(READS)).len(), holders);
+    }
+}
