@@ -6,13 +6,16 @@ prints how long the stalls were.
 
 import json
 import os
+import re
 import select
 import signal
+import sys
 import time
 
 import wire
-from harness import CONTROL, by_name, http, require, wait_until
+from harness import CONTROL, PROCESSES, by_name, http, require, wait_until
 from machines import BRIDGE, BROKERS, CLIENT, GATEWAY, Site
+from network import HERE
 from trucks import Truck
 
 SECONDS = 300
@@ -173,6 +176,29 @@ def devices_and_http(folder):
         return returned and moved == 2 and hosts == {f"pulsar://{GATEWAY}"}, figure
 
 
+def kafkas_clients(folder):
+    """A producer and a member of a group can call only the gateway, and go on when their topic's broker loses power."""
+    with Site(folder, FORWARDING, "broker:balance=false", is_secured=False) as site:
+        site.up()
+        site.confine_clients()
+        program, brokers = [*site.machines[CLIENT].prefix, sys.executable, HERE / "librdkafka.py"], site.url.removeprefix("pulsar://")
+        require(site.publish([("scans", "first")], 60), "the topic was not made")
+        with open(folder / "read", "w") as read, open(folder / "kafka.log", "w") as log:
+            # They end with their input.
+            for words, output in (["produce", brokers, "scans", "none"], log), (["consume", brokers, "scans", "billing"], read):
+                PROCESSES.start(["sh", "-c", 'sleep infinity | "$@"', "-", *program, *words], stdout=output, stderr=log)
+        newest = lambda path, word: max(map(int, re.findall(rf"(?m)^{word} \d+ (\d+) ", path.read_text())), default=0)
+        if not wait_until(lambda: newest(folder / "read", "read") > 2000, 90):
+            return False, f"next to nothing was read, and {site.strays()} packets went to other addresses"
+        site.lose_power(max(site.names("broker"), key=lambda name: site.metric("broker_published_messages_total", name)))
+        began = time.monotonic()
+        # Far more than can have been stored already without a receipt.
+        later = newest(folder / "kafka.log", "stored") + 2000
+        is_served = wait_until(lambda: newest(folder / "read", "read") > later, STALL_SECONDS_MAX)
+        figure = f"2,000 further records were {'' if is_served else 'not '}read after {time.monotonic() - began:.1f} s"
+        return is_served and not site.strays(), f"{figure}; {site.strays()} packets went to other addresses"
+
+
 def behind_a_firewall(folder):
     """A firewall drops forwarded packets, as Docker's does. The gateway must not hand its clients to the kernel then."""
     with Site(folder, is_secured=False) as site:
@@ -185,5 +211,5 @@ def behind_a_firewall(folder):
 
 CASES = by_name(
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
-    standby_gateway, idle_crowd, devices_and_http, behind_a_firewall,
+    standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall,
 )

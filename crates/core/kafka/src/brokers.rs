@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::protocol::StrBytes;
-use lane::{Lane, LaneAddress};
+use lane::{ClientId, Lane, LaneAddress};
 
 use crate::names::text;
+use crate::port::Sockets;
 
 /// A lane's ID is a hash of its address, so all lanes agree on it without asking.
 pub struct Brokers<'a>(BTreeMap<LaneAddress<'a>, (BrokerId, Option<&'a str>)>);
@@ -29,16 +30,24 @@ impl<'a> Brokers<'a> {
         self.0.get(&address).map(|&(id, _)| id)
     }
 
-    pub fn describe(&self) -> Vec<MetadataResponseBroker> {
+    pub fn describe(&self, client: ClientId, sockets: &dyn Sockets) -> Vec<MetadataResponseBroker> {
         let describe = |(address, &(id, rack)): (&LaneAddress, &(BrokerId, Option<&str>))| {
             let broker = MetadataResponseBroker::default().with_node_id(id).with_rack(rack.map(text));
-            broker.with_host(host_of(*address)).with_port(address.port.into())
+            let (host, port) = way_to(*address, client, sockets);
+            broker.with_host(host).with_port(port)
         };
         self.0.iter().map(describe).collect()
     }
 }
 
-/// Clients put the brackets around an address of IPv6 themselves.
-pub fn host_of(address: LaneAddress) -> StrBytes {
-    text(address.host.trim_matches(['[', ']']))
+/// The host and the port at which this client reaches a lane.
+pub fn way_to(lane: LaneAddress, client: ClientId, sockets: &dyn Sockets) -> (StrBytes, i32) {
+    let other = sockets.way_to(client, &format!("{}:{}", lane.host, lane.port));
+    let other = other
+        .as_ref()
+        .and_then(|it| it.rsplit_once(':'))
+        .and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) = other.unwrap_or((lane.host, lane.port));
+    // Clients put the brackets around an address of IPv6 themselves.
+    (text(host.trim_matches(['[', ']'])), port.into())
 }

@@ -38,6 +38,11 @@ pub trait Sockets {
         request: AdminRequest,
     );
 
+    /// The `host:port` at which a client reaches the lane whose own is `lane`, if that is another, as behind a gateway.
+    fn way_to(&self, _client: ClientId, _lane: &str) -> Option<String> {
+        None
+    }
+
     /// Counts a connection as one of its token's subject. The error says why that may have no more.
     fn count_login(&mut self, _client: ClientId, _subject: &str) -> Result<(), String> {
         Ok(())

@@ -335,6 +335,10 @@ impl kafka::Sockets for Ports<'_> {
         self.wiring.metadata.relays.administer(asker, address, token, request, self.wiring.lane.clone());
     }
 
+    fn way_to(&self, client: ClientId, lane: &str) -> Option<String> {
+        Clients::address_for(self, client, lane)
+    }
+
     fn count_login(&mut self, client: ClientId, subject: &str) -> Result<(), String> {
         self.count_against(client, subject)
     }

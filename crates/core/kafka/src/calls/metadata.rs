@@ -221,7 +221,7 @@ impl Call for Metadata {
         // Any lane takes an admin's calls, so none need be sent to another that may be dead.
         let controller = cx.lane.own_address().and_then(|own| brokers.id_of(own));
         let answer = MetadataResponse::default()
-            .with_brokers(brokers.describe())
+            .with_brokers(brokers.describe(session.client, cx.sockets))
             .with_cluster_id(Some(StrBytes::from_string(session.cluster.to_string())))
             .with_controller_id(controller.unwrap_or(BrokerId(-1)))
             .with_topics(topics);

@@ -17,7 +17,7 @@ use topics::stored::SavedMember;
 use super::members::metadata_of;
 use super::offsets::Deletion;
 use super::visit::{AtHome, Errand, Round, code_of, key_of, may_use};
-use crate::brokers::{Brokers, host_of};
+use crate::brokers::{Brokers, way_to};
 use crate::call::{Call, Reply};
 use crate::context::Cx;
 use crate::fault::{Fault, NO_TRANSACTIONS};
@@ -51,7 +51,8 @@ impl FindCoordinator {
             cx.lane.lane_for(&home).and_then(|lane| Some((Brokers::of(cx.lane).id_of(lane)?, lane)))
         {
             let answer = FindCoordinatorResponse::default().with_node_id(id).with_error_message(None);
-            return Poll::Ready(Ok(answer.with_host(host_of(lane)).with_port(lane.port.into())));
+            let (host, port) = way_to(lane, session.client, cx.sockets);
+            return Poll::Ready(Ok(answer.with_host(host).with_port(port)));
         }
         cx.wake_after(OWNER_WAIT.1);
         let is_overdue = cx.is_overdue(&mut self.deadline, OWNER_WAIT.0);
