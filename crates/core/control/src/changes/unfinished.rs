@@ -2,7 +2,7 @@
 //!
 //! One that is not decided is called off. One that is decided is finished: each broker
 //! deletes the partitions that it owns and notes them in the catalogue. Doing either too early is safe.
-//! A [clearance](super::clearance) is ended in the same way, with shards for partitions.
+//! A [clearance] is ended in the same way, with shards for partitions.
 
 use std::collections::BTreeMap;
 use std::mem;
