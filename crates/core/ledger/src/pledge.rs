@@ -34,7 +34,8 @@ impl Roll {
 
     /// Whether pledges are due, and no record has ever had one.
     pub fn lacks_its_first_pledge(&self) -> bool {
-        self.nodes.values().all(|node| node.pledge == Pledge::default()) && !self.make_pledges().is_empty()
+        self.nodes.values().all(|node| node.pledge == Pledge::default())
+            && !self.make_pledges(|_| true).is_empty()
     }
 
     /// Adds the pledges that have ended to a node's notes, and those whose end it can witness.
@@ -74,8 +75,11 @@ impl Roll {
         changed.into_iter().collect()
     }
 
-    /// The records of the nodes that are due to be pledged. That needs no witness.
-    pub(crate) fn make_pledges(&self) -> Vec<(NodeName, StorageRecord)> {
+    /// The records of the chosen nodes that are due to be pledged. That needs no witness.
+    pub(crate) fn make_pledges(
+        &self,
+        is_chosen: impl Fn(&NodeName) -> bool,
+    ) -> Vec<(NodeName, StorageRecord)> {
         let has_limit = self.has_rack_limit();
         let due = self.nodes.iter().filter(|(_, node)| {
             has_limit && node.rack.is_some() && node.pledge.rack.is_none() && node.state != StorageState::Lost
@@ -84,7 +88,7 @@ impl Roll {
             let pledge = Pledge { rack: node.rack.clone(), ended: node.pledge.ended };
             (name.clone(), StorageRecord { pledge, ..node.clone() })
         };
-        due.take(NODES_PER_EDIT).map(pledged).collect()
+        due.filter(|(name, _)| is_chosen(name)).take(NODES_PER_EDIT).map(pledged).collect()
     }
 
     /// Whether any member is outside this node's rack. If none is, an operator has declared them all lost.

@@ -197,7 +197,8 @@ impl Roll {
         let forgotten = if signs && !self.call.is_over { self.forgotten(notes) } else { Vec::new() };
         let mut pledges = if signs { self.end_pledges(signature) } else { Vec::new() };
         if pledges.is_empty() && self.call.is_over && !self.defers_pledges {
-            pledges = self.make_pledges();
+            // If each of a crowd of new nodes pledged the others too, all but one would lose every round, and read again.
+            pledges = self.make_pledges(|name| own.standing.is_member || *name == signer.node);
         }
         if !pledges.is_empty() {
             Some(Edit::Nodes(pledges))
