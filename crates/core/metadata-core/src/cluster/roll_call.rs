@@ -284,8 +284,14 @@ impl Reading {
             }
             Edit::End => vec![put_call(&roll.call.ended(None))],
             Edit::Nodes(nodes) => {
-                // Rewriting the roll call makes any other founder's edit lose, and count the members again.
-                let turn = (roll.call.is_over && roll.is_being_founded()).then(|| put_call(&roll.call));
+                // Rewriting the roll call makes any other founder's edit lose, and count the members again. A signature
+                // or a pledge changes no count, and a crowd of those would keep the first joins from ever winning.
+                let advances_a_join = nodes.iter().any(|(name, StorageRecord { standing: new, .. })| {
+                    let old = roll.nodes.get(name).map(|node| &node.standing);
+                    old.is_none_or(|old| (old.is_member, &old.witnesses) != (new.is_member, &new.witnesses))
+                });
+                let is_founding = roll.call.is_over && roll.is_being_founded() && advances_a_join;
+                let turn = is_founding.then(|| put_call(&roll.call));
                 nodes.iter().map(|(name, node)| Op::put(key::storage(name), node)).chain(turn).collect()
             }
         };
@@ -313,5 +319,58 @@ impl Reading {
 
     pub fn revision(&self, key: &str) -> Revision {
         self.revisions.get(key).copied().unwrap_or(Revision::ABSENT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use ledger::roll_call::Notes;
+    use ledger::{ClusterId, DiskId, Holder, Incarnation, StorageState};
+
+    use super::*;
+    use crate::{MemoryStore, at_once};
+
+    /// Counts the writes of the roll call, each of which makes every edit that is under way lose.
+    struct Counting(MemoryStore, Cell<usize>);
+
+    impl Store for Counting {
+        async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+            self.1.update(|count| count + txn.written_keys().filter(|&key| key == key::ROLL_CALL).count());
+            self.0.transact(txn).await
+        }
+    }
+
+    #[test]
+    fn a_crowd_of_new_nodes_writes_nothing_in_common_but_the_first_joins() {
+        let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication: Default::default() };
+        let store = Counting(MemoryStore::new(settings), Cell::new(0));
+        let register = |name: &str| {
+            let record = StorageRecord {
+                address: "host:1".into(),
+                http_port: 2,
+                disk: DiskId(1),
+                incarnation: Incarnation(1),
+                rack: Some(name.into()),
+                state: StorageState::Active,
+                standing: Default::default(),
+                pledge: Default::default(),
+            };
+            store.0.register_storage(name, record);
+        };
+        let sign_as = |name: &str| {
+            let notes = Notes { signed: at_once(read(&store)).call.id, ..Notes::default() };
+            let signer = Holder { node: name.into(), disk: DiskId(1) };
+            at_once(sign(&store, &Signature { signer, notes, is_saved: true, random: 0 }, &[]));
+        };
+        register("a");
+        sign_as("a");
+        ["b", "c", "d"].into_iter().for_each(register);
+        ["b", "c"].into_iter().for_each(sign_as);
+        let nodes = at_once(read(&store)).nodes;
+        assert!(nodes["a"].standing.is_member && nodes["b"].standing.is_joining());
+        assert_eq!(store.1.get(), 1, "only the join of the first member takes a turn");
+        assert_eq!(["b", "c", "d"].map(|name| nodes[name].pledge.rack.is_some()), [true, true, false]);
     }
 }
