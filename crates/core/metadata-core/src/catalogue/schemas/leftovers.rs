@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::future::try_join_all;
 use ledger::Revision;
 use records::catalogue::Refusal;
 use records::quota::Amounts;
@@ -21,6 +22,8 @@ use crate::kv::Item;
 
 /// A caller that needs room looks whether it has enough after so many.
 const FORGOTTEN_AT_ONCE: usize = 32;
+/// So many indexes of a namespace that is deleted are forgotten side by side.
+const FORGOTTEN_TOGETHER: usize = if cfg!(test) { 2 } else { 256 };
 /// Of one namespace. Where more topics come and go, their indexes would fill the store.
 pub(super) const EMPTIED_MAX: usize = if cfg!(test) { 4 } else { 10_000 };
 
@@ -194,7 +197,20 @@ pub async fn forget_with_namespace(
         highest(store, prefix, |kept| (goes(kept) && !feed::is_feed(&kept.name)).then(|| kept.index.end()))
             .await?;
     floor::raise(store, namespace, of_feeds + of_topics).await?;
-    forget_all(store, prefix, goes).await
+    // The floor is above them all now, so they may go in any order, and share their transactions.
+    let (mut indexes, mut some) = (Indexes::under(prefix), Vec::new());
+    loop {
+        let next = indexes.next(store).await?;
+        let is_last = next.is_none();
+        some.extend(next.filter(goes));
+        if is_last || some.len() == FORGOTTEN_TOGETHER {
+            try_join_all(some.iter().map(|kept| forget(store, kept, change_of([])))).await?;
+            some.clear();
+        }
+        if is_last {
+            return Ok(());
+        }
+    }
 }
 
 fn count_of(kept: &Kept) -> u64 {

@@ -28,6 +28,8 @@ use crate::catalogue::usage::{Account, Change, Committed, Group};
 
 /// How much of its pace a namespace may use at once for deletions.
 const DELETION_BURST: Duration = Duration::from_secs(60);
+/// A namespace gets that pace once for every so many topics of its quota.
+const TOPICS_PER_PACE: f64 = 500_000.0;
 /// The most groups that are written side by side.
 const WIDTH_MAX: usize = 6;
 /// After conflicts in a row a committer waits for up to so many times as long as its last attempt took...
@@ -208,12 +210,12 @@ struct DeletionPace {
 }
 
 impl DeletionPace {
-    /// A namespace that may have more topics than others may delete as many times faster.
+    /// A namespace that may hold more in the store may also leave more behind there.
     fn count(&mut self, change: &Change, quota: Amounts) {
         if !change.charge().grows() {
             // The keys that it deletes, and the schemas that it refunds.
             let bytes = change.written_bytes() as i64 - change.charge().schema_bytes;
-            let scale = (quota.topics as f64 / Amounts::DEFAULT_QUOTA.topics as f64).max(1.0);
+            let scale = (quota.topics as f64 / TOPICS_PER_PACE).max(1.0);
             let seconds = bytes as f64 / f64::from(self.limits.deleted_bytes_per_second.get()) / scale;
             self.paid_at = self.paid_at.max(Instant::now()) + Duration::from_secs_f64(seconds);
         }

@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 pub struct Limits {
     /// The memory of all [work](super::Work) that is under way.
     pub work_bytes: usize,
-    /// How fast one namespace may delete names and schemas. etcd keeps what is deleted for a minute or two, so
+    /// How fast a small namespace may delete names and schemas. etcd keeps what is deleted for a minute or two, so
     /// a namespace that deleted and created without pause would fill it however small its quota.
     pub deleted_bytes_per_second: NonZeroU32,
     /// While etcd holds more than this, only the namespaces that the operator has given a quota may grow. It
