@@ -13,7 +13,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 |---|---|
 | The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [a node's health](node-health.md), [silent zones](silent-zones.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [large entries written once](written-once.md) and [copied once](copied-once.md), [syncs by the load](syncs-by-load.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [counting drops](counting-drops.md), [the owners of state](owners-of-state.md), [lag by name](lag-by-name.md), [caps](caps.md) |
-| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the upgrade level](upgrade-level.md), [the agreed time](agreed-time.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [one catalogue](one-catalogue.md), [schemas without etcd](schemas-without-etcd.md), [interrupted requests](interrupted-requests.md), [merges](merges.md), [the archive](archive.md), [packs by time](packs-by-time.md), [history in the bucket](history-in-the-bucket.md), [quiet uploads](quiet-uploads.md), [backups](backup.md), [the scrub](scrub.md) |
+| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the upgrade level](upgrade-level.md), [the agreed time](agreed-time.md), [the roll call](roll-call.md), [joins and polls](joins-and-polls.md), [the rebuild](rebuild.md), [one catalogue](one-catalogue.md), [schemas without etcd](schemas-without-etcd.md), [interrupted requests](interrupted-requests.md), [merges](merges.md), [the archive](archive.md), [packs by time](packs-by-time.md), [history in the bucket](history-in-the-bucket.md), [quiet uploads](quiet-uploads.md), [backups](backup.md), [the scrub](scrub.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [two million topics](two-million-topics.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
 | Clients | [a week of names](a-week-of-names.md), [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [Kafka's protocol](kafka.md), [offsets for Kafka's clients](kafka-offsets.md), [packet IDs](packet-ids.md), [a fleet comes online](a-fleet-comes-online.md), [a device's lane](a-devices-lane.md), [a session's places](a-sessions-places.md), [MQTT over WebSocket](mqtt-over-websocket.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [reading ahead](reading-ahead.md), [deliveries first](deliveries-first.md), [the pace before it](backlog-pace.md) |
