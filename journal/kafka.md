@@ -22,7 +22,7 @@ Those who carry telemetry into billing mostly run Kafka's clients and tools, and
 
 - **An idle group's hold was to end after a week.** That would have been a new way to lose unread messages. Only an operator or a configured limit ends it.
 - **A first or backward commit was to move the subscription, and a serial number was to order the letters.** But such a letter is sent before its commit is saved, and the commit may never be. With 100 committed, a letter for 50 whose commit fails would overtake a saved commit of 10, and leave the hold ahead of it. So a letter that precedes its commit may only move the hold back. Only one that follows a durable commit moves it forward.
-- **A group's offset outlived its topic.** In a new topic of that name it would have skipped records. Each offset now has its topic's ordinal, and reading it asks the owner. If the owner does not answer within 3 s, the offset is given as it is.
+- **A group's offset outlived its topic.** In a new topic of that name it would have skipped records. Each offset now has its topic's ordinal, and reading it asks the owner. If the owner does not answer within 3 s, the client is told to ask again. At first the offset was then given as it was, which was a guess. The price is that one stuck shard holds up the members that ask for its offset.
 - **Feeds were to be listed.** A pattern such as MirrorMaker's `.*` would then copy every message twice.
 - **A broker was to hear of a commit's durability through the client's connection.** A client that closed at once would have left its hold behind. The home's shard now tells its lane.
 - **An entry that cannot be unpacked was to be an error.** Any producer could then stop every consumer for good. It comes as one marked record.

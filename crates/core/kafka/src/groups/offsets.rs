@@ -24,7 +24,7 @@ use crate::frame::Head;
 use crate::homes::follows::letter;
 use crate::names::text;
 
-/// For how long the offsets wait for their topics' owners. One that cannot be reached must not stop the whole group.
+/// For how long the offsets wait for their topics' owners. After that the client is told to ask again.
 const VERIFICATION_WAIT: Duration = Duration::from_secs(3);
 
 type Commits = BTreeMap<GroupPartition, Commit>;
@@ -84,8 +84,13 @@ impl Errand for FetchOffsets {
             at.homes.on_followed(at.key, partition.clone(), follow, answer, at.cx);
             false
         });
-        let is_over = questions.is_empty() || at.cx.is_overdue(&mut self.deadline, VERIFICATION_WAIT);
-        if is_over { Poll::Ready(Ok(std::mem::take(commits))) } else { Poll::Pending }
+        if questions.is_empty() {
+            Poll::Ready(Ok(std::mem::take(commits)))
+        } else if at.cx.is_overdue(&mut self.deadline, VERIFICATION_WAIT) {
+            Poll::Ready(Err(Code::CoordinatorLoadInProgress))
+        } else {
+            Poll::Pending
+        }
     }
 }
 

@@ -130,6 +130,19 @@ fn offsets_are_told_only_after_a_barrier() {
 }
 
 #[test]
+fn an_offset_is_not_told_while_its_topics_owner_cannot_vouch_for_it() {
+    let (mut rig, mut caller) = filled();
+    commit(&mut rig, &mut caller, NOBODY, 3);
+    rig.tick(None);
+    caller.tell(&mut rig, &kafka::offsets(GROUP));
+    // The group's barrier is confirmed, and the topic's is not.
+    rig.answer_storage(None);
+    rig.port.loses_entries = true;
+    let answer = caller.hear::<OffsetFetchRequest>(&mut rig);
+    assert_eq!((answer.error_code, answer.topics.len()), (Code::CoordinatorLoadInProgress.code(), 0));
+}
+
+#[test]
 fn a_commit_on_a_topic_that_does_not_exist_is_refused() {
     let (mut rig, mut caller) = begin();
     let answer = caller.ask(&mut rig, &kafka::commit(GROUP, NOBODY, "missing", 0));
