@@ -32,6 +32,16 @@ Six brokers, a feed that nobody reads, 256 bytes at QoS 1, and a socket and a to
 
 We then asked for the memory of sixteen notes together, and of the next connection, as [the flat path](flat-path.md) does. At 80,000 a second, two runs without that took 51.3 and 45.6 µs and two with it 49.5 and 49.1, beside 29.9 for Pulsar's protocol. It was removed.
 
+## Beside other servers
+
+One server and 10,000 devices of MQTT 3.1.1 with kept sessions, at 20,000 publishes a second and QoS 1, with nobody subscribed. Each is one run on the same overloaded machine, with data in memory. Nothing is relayed here. The three do not do the same work.
+
+| Server | Its µs for a publish | Resident KB for a device | What a `PUBACK` means |
+|---|--:|--:|---|
+| Mosquitto 2.0.11 | 22.5 | 0.7 | Nothing is stored. |
+| NATS 2.9.10, with JetStream | 69.5 | 24.3 | Its defaults on one node, with no copy elsewhere. |
+| Ledgerline's broker, with one lane | 35.9 | 11.7 | It is synced on two storage nodes, whose time is not counted. |
+
 ## Why the aim is out of reach
 
 We expected the move to gain more. But at 3,300 messages a second a lane has five in a beat, for five other brokers, so a mail still holds one. In the dense run the kernel's part alone was larger than under Pulsar's protocol by 30% of that one's whole cost. The rest is spread over sixty functions, none above 2%, which wait for memory: a relayed message touches a connection twice, and a guest and an inlet besides its topic. Only a device that calls its topic's owner avoids the relay.

@@ -44,7 +44,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - [1,000 nodes](joins-and-polls.md) have not been run, and shards cannot split. A founding still grows with the square of the storage nodes, and every broker hears of every shard's roll.
 - A storage node that restarts reads the whole catalogue from etcd again, although its file has nearly all of it. It and a rebuild also hold the whole catalogue in memory for a moment.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
-- [A relayed MQTT publish](a-devices-lane.md) costs 1.6 to 1.8 times one of Pulsar's protocol, and the aim is 1.2. Only a device that calls its topic's owner avoids that. Mosquitto and NATS were not measured beside it.
+- [A relayed MQTT publish](a-devices-lane.md) costs 1.6 to 1.8 times one of Pulsar's protocol, and the aim is 1.2. Only a device that calls its topic's owner avoids that.
 - Sessions still have 64 homes, and a snapshot writes a whole home in one turn. With 2 million devices that is 31,000 sessions, which was not measured.
 - [A device takes 5 to 8 KB of its lane's heap](a-fleet-comes-online.md), but 13 KB of resident memory, and 27 with TLS, a will and a filter. The aim is 6, and 4 more with TLS.
 - [An HTTP publish of one message](http-publishing.md#standing-producers) costs 150 µs on a busy topic and as much as before on a quiet one. The aim is 60.

@@ -35,11 +35,6 @@ impl Doubt {
             // The homes may hear of its new record later than it does.
             self.until = now + LEASE;
         }
-        self.lasts(now)
-    }
-
-    /// What the last review has found.
-    pub fn lasts(&self, now: Time) -> bool {
         now < self.until
     }
 }
@@ -74,9 +69,11 @@ impl Hold {
         self.retry.is_idle()
     }
 
-    /// Counts from now, as a new connection does. The broker must not be in doubt.
-    pub fn begin_again(&mut self, now: Time) {
-        *self = Self::new(self.wait_max, now);
+    /// Goes on by another lane's clock, which shows `now` where the earlier one has shown `then`. It must be confirmed.
+    pub fn change_clock(&mut self, then: Time, now: Time) {
+        for time in [&mut self.confirmed_at, &mut self.vouched_at] {
+            *time = Time(now.0.saturating_sub(then.0.saturating_sub(time.0)));
+        }
     }
 
     pub fn confirm(&mut self, now: Time) {

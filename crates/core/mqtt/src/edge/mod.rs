@@ -254,7 +254,7 @@ impl Edges {
         };
         let (lanes, now) = (cx.driver.lanes(), cx.lane.now().time);
         let choice = self.moves.choose(shard.lane(lanes), (cx.lane.id().lane, lanes));
-        let Some(index) = choice.filter(|_| !self.doubt.lasts(now) && cx.driver.can_move(client)) else {
+        let Some(index) = choice.filter(|_| cx.driver.can_move(client)) else {
             return false;
         };
         probe::reached("devices: a connection moves to another lane");
@@ -264,14 +264,15 @@ impl Edges {
         self.admission.fit(&mut ticket, None, (&connection.links.me.session.namespace, client), now);
         self.moves.note_gone(client, index);
         self.hung_up.push(client);
-        cx.driver.move_to(client, index, Mover(connection));
+        cx.driver.move_to(client, index, Mover(Box::new((connection, now))));
         true
     }
 
     /// Gives a socket that has just been opened here the connection that it had at another lane.
     pub fn take_in(&mut self, client: ClientId, mover: Mover, cx: &mut Cx) -> Result<(), String> {
-        let mut connection: Box<Connection> = mover.0.downcast().expect("only an edge makes a mover");
-        let arrived = connection.arrive(client, cx);
+        let (mut connection, left_at): (Box<Connection>, Time) =
+            *mover.0.downcast().expect("only an edge makes a mover");
+        let arrived = connection.arrive((client, left_at), cx);
         self.moves.note_come(connection.links.me.edge, client);
         self.open.get_mut(client).expect("it has just been opened").connection = Some(connection);
         self.stir(client);

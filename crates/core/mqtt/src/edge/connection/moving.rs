@@ -1,7 +1,7 @@
 //! What a connection must bring up to date when it [moves](crate::edge::moves).
 
 use lane::ClientId;
-use ledger::ShardId;
+use ledger::{ShardId, Time};
 use topics::devices::Edge;
 
 use super::{Connection, Phase, RESTORE_AFTER};
@@ -23,7 +23,7 @@ impl Connection {
     }
 
     /// It has come to this lane, which has its own clock and its own budgets. The error says why its token may have no more connections.
-    pub fn arrive(&mut self, client: ClientId, cx: &mut Cx) -> Result<(), String> {
+    pub fn arrive(&mut self, (client, left_at): (ClientId, Time), cx: &mut Cx) -> Result<(), String> {
         let (now, links) = (cx.lane.now().time, &mut self.links);
         links.socket.client = client;
         links.me.address = Edge(cx.lane.id(), client.0);
@@ -31,7 +31,7 @@ impl Connection {
         links.kept = fixed.charge(links.kept.amount());
         self.publishing.charge_to(&elastic);
         self.early.iter_mut().for_each(|early| early.charge_to(&elastic));
-        self.hold.begin_again(now);
+        self.hold.change_clock(left_at, now);
         (self.heard_at, self.excused_at, self.restore_at) = (now, now, now + RESTORE_AFTER);
         links.pass.as_ref().map_or(Ok(()), |pass| cx.driver.admit_subject(client, &pass.subject))
     }
