@@ -30,6 +30,8 @@ Six brokers, a feed that nobody reads, 256 bytes at QoS 1, and a socket and a to
 | Also with hash tables for inlets and outlets, and lighter sweeps | | 43.7; 3.5 |
 | Pulsar's protocol | 49; 4.0 | 25.9; 3.2 |
 
+All rows but the first are from builds without optimisation across crates, which is against them. The move's row also understates it: a connection did not yet move while its broker was in doubt, which that is for its first ten seconds, so only some had. The simulator showed that, by moving a device in only 2 of 60 seeds. With that mended, 24 lanes at 60,000 a second took 69 µs and 4.9 packets, against 63 and 5.6 before, and 42 and 3.9 for Pulsar's protocol. **So the move has been shown to save packets, and not yet to save time.** Its gain at ten brokers of eight lanes is calculated.
+
 We then asked for the memory of sixteen notes together, and of the next connection, as [the flat path](flat-path.md) does. At 80,000 a second, two runs without that took 51.3 and 45.6 µs and two with it 49.5 and 49.1, beside 29.9 for Pulsar's protocol. It was removed.
 
 ## Beside other servers

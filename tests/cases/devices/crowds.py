@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from pathlib import Path
 
 from depot import fleet, port_of, restart
@@ -52,4 +53,26 @@ def screen_watches_truck_after_truck(folder):
         return has_stayed and seen == [b"%d" % number for number in range(150)], f"it saw {len(set(seen))} orders; both stayed connected: {has_stayed}"
 
 
-ALL = [screen_watches_truck_after_truck, fleet_through_a_kill, bench_needs_one_level]
+def trucks_on_other_lanes(folder):
+    """About half of these move to the broker's other lane. Each is replaced, leaves its will once, and loses nothing that it sends just before it hangs up."""
+    with fleet(folder, brokers=1, levels=2):
+        watcher, lines, wrong = Truck("watcher"), [b"%d" % line for line in range(300)], []
+        for number in range(24):
+            name = f"trucks/{number}/news"
+            watcher.subscribe(name)
+            first = Truck(f"truck-{number}", will=(name, "lost"))
+            first.client.reconnect_delay_set(999, 999)
+            first.publish(name, "first", 2)
+            first.settle()
+            second = Truck(f"truck-{number}", will=(name, "cancelled"))
+            first.ends.get(timeout=PATIENCE)
+            second.publish(name, "second", 2)
+            second.settle()
+            second.leave()
+            subprocess.run(["mosquitto_pub", "-h", "127.0.0.1", "-t", name, "-l"], input=b"\n".join([*lines, b"end\n"]), check=True)
+            if (got := [message.payload for message in watcher.until(b"end")]) != [b"first", b"lost", b"second", *lines]:
+                wrong.append((number, got[:5], len(got)))
+        return not wrong, f"these were wrong: {wrong}"
+
+
+ALL = [trucks_on_other_lanes, screen_watches_truck_after_truck, fleet_through_a_kill, bench_needs_one_level]
