@@ -94,7 +94,7 @@ struct Seat {
     is_quiet: bool,
     /// Whether its keep-alive is too short to be judged only by the thorough sweeps.
     is_hasty: bool,
-    /// Whether it waits for a place to ask for its session. Nothing can fall due until it has one.
+    /// Whether it waits for a place before its `CONNACK`. Nothing can fall due until it has one.
     is_queued: bool,
     /// The work before which it has been left unread.
     waits_for: Option<Work>,

@@ -133,6 +133,8 @@ impl Homes {
                             && visit.connect(edge, called_at, (is_clean, is_patient), terms, warrant)
                         {
                             self.invitations.remove(&edge);
+                        } else {
+                            store.post(to_edge(edge, EdgeNews::Staying));
                         }
                     }
                     Standing::Outdated => {

@@ -53,6 +53,21 @@ fn a_crowd_asks_for_a_few_topics_at_a_time_and_the_oldest_comes_first() {
     assert!(overtaken < Some(512), "a device was served {overtaken:?} places from its turn");
 }
 
+#[test]
+fn a_crowd_that_waits_for_its_dead_broker_s_wills_holds_no_places() {
+    const CROWD: usize = 2_000;
+    let mut rig = depot();
+    (0..CROWD).for_each(|number| _ = call(&mut rig, number, true));
+    (0..8).for_each(|_| rig.tick(None));
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+    // The wills' topics cannot be made, so each device waits for as long as its home has patience.
+    rig.port.is_catalogue_slow = true;
+    (0..CROWD).for_each(|number| _ = call(&mut rig, number, true));
+    (0..12).for_each(|_| rig.tick(None));
+    assert_eq!(rig.port.packets.iter().filter(|(_, packet)| packet[0] == 0x20).count(), CROWD);
+}
+
 /// What the lane holds for each device of a fleet that has been online for some minutes.
 fn bytes_for_each(has_all: bool) -> i64 {
     const FLEET: usize = 2_000;

@@ -200,7 +200,8 @@ pub enum EdgeNews {
     Refused(Objection),
     /// The answer of the topic for which it has this index.
     FromTopic(u8, TopicNews),
-    /// It still has the session.
+    /// It still has the session. To one that has yet to get it, this says that its home has heard, and that it must wait for an
+    /// earlier connection's end or will.
     Staying,
     /// Its home has the change with this serial number too.
     Copied(TopicName, u64),

@@ -56,6 +56,8 @@ pub struct Connection {
     early: Option<Box<Early>>,
     /// See [`Self::disown`].
     is_disowned: bool,
+    /// Whether its home has made it wait for an earlier connection. That takes seconds, however idle the cluster is.
+    is_deferred: bool,
     /// Whether its moment to move is over.
     has_its_lane: bool,
     pub heard_at: Time,
@@ -114,6 +116,7 @@ impl Connection {
             hold: Hold::new(keep_alive_of(&application.terms), now),
             early: None,
             is_disowned: false,
+            is_deferred: false,
             has_its_lane: false,
             phase: Phase::Applying(Box::new(application)),
             links,
@@ -325,6 +328,8 @@ impl Connection {
     #[inline]
     pub fn need(&self) -> Option<Need> {
         match self.phase {
+            Phase::Applying(_) if self.is_deferred => None,
+            Phase::Resuming(_) if self.is_deferred => Some(Need::Topic),
             Phase::Applying(_) | Phase::Resuming(_) => Some(Need::Session),
             Phase::Open | Phase::Draining(_) => {
                 self.links.all.iter().any(Link::must_join).then_some(Need::Topic)
@@ -388,7 +393,7 @@ impl Connection {
                 let ask = HomeAsk::Close { edge: me.edge, wants_will, expiry_seconds };
                 cx.lane.post(to_home(cx.lane, &me.session, ask));
             }
-        } else if !matches!(self.phase, Phase::Over) {
+        } else if !(self.is_over() || (awaits_place && !self.has_connack())) {
             for index in 0..self.links.all.len() {
                 if self.links.all[index].must_join() && (!may_join || self.links.is_still_listed(index)) {
                     continue;

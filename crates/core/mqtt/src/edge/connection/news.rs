@@ -35,6 +35,7 @@ impl Connection {
                 return Err(End::CutShort(Refusal::new(Code::SessionTakenOver, reason)));
             }
             (EdgeNews::Copied(topic, serial), _) => subscribing::on_copied(&topic, serial, &mut self.links),
+            (EdgeNews::Staying, Phase::Applying(_)) => self.is_deferred = true,
             (EdgeNews::Staying, _) => self.hold.confirm(cx.lane.now().time),
             (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (EdgeNews::Invited(ticket), Phase::Applying(application)) => {
