@@ -30,7 +30,7 @@ A join needs a socket, five round trips between lanes, four syncs and a new topi
 
 Our first gate had a fixed 512 places, and was a wrong guess. Fourteen lanes on starved cores took more than 2 s for 512 joins each, so the places lapsed and the gates let more in than were served. In that run the storage nodes also refused writes at times, so it does not show the gate's fault alone. A gate now gains a place for each join that ends within 0.6 s and loses one for each other, between 32 and 512.
 
-That gate then slowed the return of devices with wills. A home makes such a device wait up to three seconds for its earlier connection's end and will, which the gate took for overload. After a kill, 5,000 devices took 9.5 s to return, against 3.9 s with no gate. A home now says when it makes a connection wait, and that gives its place back.
+That gate then slowed the return of devices with wills. A home makes such a device wait up to three seconds for its earlier connection's end and will, which the gate took for overload. After a kill, 5,000 devices took 9.5 s to return, against 3.9 s with no gate. A home now says when it makes a connection wait, and that gives its place back. They then took 4.3 s, in a build with less optimisation.
 
 The slow first ten seconds were not traced. A broker with 20,000 open files lets only 2,500 callers wait for its greeter, and the others call again.
 
