@@ -54,6 +54,28 @@ impl Cluster {
         Self { manifest: Manifest::read(&dir).unwrap(), dir, running: BTreeMap::new(), _slot: slot }
     }
 
+    /// Adds and starts a gateway, on ports that the first broker's threads leave free. One of `cluster init` would need more
+    /// ports than a test has.
+    pub fn start_gateway(&mut self) {
+        let (port, etcd) = (self.node("broker").ports[0] + 4, self.node("meta").ports[0]);
+        let http = format!("127.0.0.1:{}", port + 3);
+        let flags = format!(
+            "gateway --name=gateway --listen=127.0.0.1:{port} --set=lane_ports=2 --http={http} --etcd=http://127.0.0.1:{etcd}"
+        );
+        let program = ledgerline().get_program().display().to_string();
+        self.manifest.nodes.push(Node {
+            name: "gateway".into(),
+            role: Role::Gateway,
+            host: None,
+            command: [program].into_iter().chain(flags.split(' ').map(String::from)).collect(),
+            data_dir: None,
+            ports: (port..=port + 3).collect(),
+            ready_url: format!("http://{http}/serving"),
+            metrics_url: format!("http://{http}/metrics"),
+        });
+        self.start("gateway");
+    }
+
     /// Starts `ledgerline standalone`, as a cluster whose only node is called `standalone`.
     pub fn standalone() -> Self {
         let mut cluster = Self::init_standalone();

@@ -33,7 +33,8 @@ fn every_alert_fires_on_its_trouble_and_has_a_runbook() {
 
 #[test]
 fn the_alerts_and_the_dashboard_ask_only_for_metrics_that_exist() {
-    let cluster = Cluster::up(SHAPE);
+    let mut cluster = Cluster::up(SHAPE);
+    cluster.start_gateway();
     let pages: String = cluster.manifest.nodes.iter().map(metrics_of).collect();
     let served: Vec<_> = pages.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
     let dashboard = text_of("deploy/grafana-dashboard.json");
