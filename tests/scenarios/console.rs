@@ -106,7 +106,7 @@ fn it_follows_a_repair_and_warns_of_a_second_loss() {
 
 #[test]
 fn a_dead_node_of_each_role_stays_named_until_it_returns_or_is_retired() {
-    let mut cluster = Cluster::up("--meta 3 --storage 3 --brokers 3 --shards 4");
+    let mut cluster = Cluster::up("--meta 3 --storage 3 --racks 3 --brokers 3 --shards 4");
     // One that `cluster init` lays out has more ports than a test may take.
     let (port, etcd) = (cluster.node("broker-2").ports[0] + 10, cluster.node("meta-0").ports[0]);
     let flags = format!(
@@ -122,6 +122,7 @@ fn a_dead_node_of_each_role_stays_named_until_it_returns_or_is_retired() {
 
     cluster.kill("meta-1");
     page.sees("#verdict", &[ATTENTION, "No answer from meta-1.", "If one more of etcd's members fails"]);
+    page.sees("#zones tr", &["No", "etcd cannot do without another member"]);
     cluster.start("meta-1");
     page.sees("#verdict", SAFE);
 

@@ -9,9 +9,8 @@ const RETIRE: &str = "If one is gone for good, run `ledgerline cluster retire NA
 
 impl Survey {
     pub fn absent_members(&self) -> Option<Finding> {
-        let (what, away) = self.away(Role::Meta, |node| node.gauge("meta_ready") == Some(0))?;
-        let members = self.all(Role::Meta).count();
-        let (concern, advice) = match (members - away).checked_sub(members / 2 + 1) {
+        let (what, spare) = self.spare_members()?;
+        let (concern, advice) = match spare {
             None => {
                 (Concern::Unknown, "Too few of etcd's members are left for any failover or repair.".into())
             }
@@ -23,6 +22,13 @@ impl Survey {
             }
         };
         Some(finding(concern, what, advice))
+    }
+
+    /// While some members are away: which, and how many more could fail. That is `None` once the quorum is lost.
+    pub fn spare_members(&self) -> Option<(String, Option<usize>)> {
+        let (what, away) = self.away(Role::Meta, |node| node.gauge("meta_ready") == Some(0))?;
+        let members = self.all(Role::Meta).count();
+        Some((what, (members - away).checked_sub(members / 2 + 1)))
     }
 
     pub fn absent_brokers(&self) -> Option<Finding> {

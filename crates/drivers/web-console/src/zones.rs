@@ -43,6 +43,10 @@ impl Survey {
         if !self.records.following {
             return Some("This broker cannot reach etcd, so nothing could be taken over.".into());
         }
+        // Members name no zone, so any zone may have one.
+        if let Some((what, None | Some(0))) = self.spare_members() {
+            return Some(format!("{what} etcd cannot do without another member."));
+        }
         let is_outside = |name: &&NodeName| {
             self.records.storage.get(*name).is_some_and(|node| node.rack.as_deref() != Some(zone))
         };
