@@ -18,7 +18,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 | Clients | [a week of names](a-week-of-names.md), [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [Kafka's protocol](kafka.md), [offsets for Kafka's clients](kafka-offsets.md), [packet IDs](packet-ids.md), [a fleet comes online](a-fleet-comes-online.md), [a device's lane](a-devices-lane.md), [a session's places](a-sessions-places.md), [MQTT over WebSocket](mqtt-over-websocket.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [reading ahead](reading-ahead.md), [deliveries first](deliveries-first.md), [the pace before it](backlog-pace.md) |
 | Speed and size | [baseline](baseline.md), [where the time goes](where-the-time-goes.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [the gateway](gateway.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md), [a core for each lane](own-cores.md), [the courier](courier.md), [two stalls](warm-memory.md), [a lane's last microseconds](lanes-last-microseconds.md), [a build that follows a profile](profile-guided-build.md), [returning clients](returning-clients.md), [many topics](many-topics.md) |
-| Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [stuck consumers](stuck-consumers.md), [the roster and the chart's job](roster.md), [security](security.md), [certificates](certificates.md), [logins](logins.md), [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
+| Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [exporting](exporting.md), [stuck consumers](stuck-consumers.md), [the roster and the chart's job](roster.md), [security](security.md), [certificates](certificates.md), [logins](logins.md), [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
 | How we know | [the steps of a send](the-steps-of-a-send.md), [three tiers](three-tiers.md), [layers](layers.md), [three layers of a broker](three-layers.md), [a borrowed lane, and `control`](control.md), [the topics crate](topics-crate.md), [simulator](simulator.md), [finite capacity](finite-capacity.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md), [checks that can fail](mutants.md), [bugs of haste](bugs-of-haste.md), [an attack with real clients](attack-with-real-clients.md), [the promise check's first runs](promise-check.md), [its loose spots](promise-check-loose-spots.md) |
 
 ## Records

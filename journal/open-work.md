@@ -66,6 +66,14 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
 
+## Operators' tools
+
+- [A consumer's address](stuck-consumers.md#what-is-left) is hidden behind a gateway or a proxy, since the PROXY protocol is not read.
+- Java's admin client still lacks an ID by time, the backlog's size from an ID, expiry up to an ID, truncation, a topic's own backlog quota, a quota by age, and a namespace's limit on unacked messages.
+- A tenant has no budget over its namespaces. No page describes a second disk on one machine, and retiring a token key still cuts off clients that have a new token.
+- `retention confirm` still needs etcd to list the limits. [`consume --to` a time](exporting.md) reads on to the topic's end.
+- The console shows repair in generations, bytes a second and minutes, but not the bytes that are left. No test looks at it at a phone's width.
+
 ## The code and the manual
 
 - [The cursor and the saved state have one owner each](owners-of-state.md), but the fields of `Topic`, `Shard` and `Subscription` are still public. No check sees a rare change that is made and never recorded; a snapshot could be compared with a replay of the commits before it.

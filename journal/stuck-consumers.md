@@ -21,6 +21,8 @@ The address and the time of the handshake are kept once for each connection. All
 
 The first version stamped an ack again when it came back from waiting for a page of the archive. The test that compares a topic with merges to one without found the later time.
 
+On a very busy machine, with a debug build and three brokers, the command took 0.08 s for a plain topic and 0.56 s for a feed of 1,024 partitions with two consuming processes. `subscriptions list`, which fetches every partition's statistics, took 1.3 s. The console therefore rests for twenty times as long as a page took before it asks again.
+
 ## Who counts as one process
 
 Java, Go and Python give all the consumers that they make for a topic's partitions the same name. So a row is a subscription, a name, an address, a subject and a release. The port is left out, because a process has a connection to each lane.

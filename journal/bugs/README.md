@@ -97,6 +97,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A directory bucket lost a shard's folder, and kept deleted messages](a-directory-bucket-lost-a-folder.md)
 - [A dispatch rate lost a chunked message](a-rate-lost-a-chunked-message.md)
 - [A displaced process took a seat after its successor had caught up](a-displaced-process-took-a-seat.md)
+- [A door hung up on a URL](a-door-hung-up-on-a-url.md)
 - [A drained node took messages again](a-drained-node-took-messages-again.md)
 - [A drop among chunks was not counted](a-drop-among-chunks-was-not-counted.md)
 - [A dry run of a rebuild converted the disks](a-dry-rebuild-converted-the-disks.md)
@@ -606,6 +607,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The balancer moved a shard a minute after all traffic had ended](idle-cluster-moved-a-shard.md)
 - [The bucket's keys were read once](the-buckets-keys-were-read-once.md)
 - [The chart's Service lost every broker when etcd lost its quorum](the-chart-closed-without-etcd.md)
+- [The console was green beside dead nodes](the-console-was-green-beside-dead-nodes.md)
 - [The default budgets were too small for Harbormesh's clients on one lane](defaults-too-small-for-one-lane.md)
 - [The deletion of one partition took its subscriptions](a-deleted-partition-lost-its-subscriptions.md)
 - [The disk's mark took an error that a test meant for messages](the-mark-took-a-tests-error.md)
