@@ -60,7 +60,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## Upgrades
 
-[The chart's job](roster.md) has never run in a container, and the image's `kubectl` has never been installed. The crates' version is still 0.1.0.
+[The drill of an upgrade](roster.md#the-drill) missed its limits in its first run, on a very busy machine. [The chart's job](roster.md) has never run in a container, and the image's `kubectl` has never been installed. The crates' version is still 0.1.0.
 
 ## Kafka's clients
 

@@ -36,3 +36,14 @@ The job knows nothing of Ledgerline's rules. They are in `cluster status --wait`
 ## The drill
 
 `make drills DRILLS=upgrade` goes forward, back, forward and finalizes. A report has only its worst stall, so each step has a load of its own, and only the step in which brokers of 0.1.0 stop may stall for 3 s.
+
+Its first run used a debug build at 3,600 messages a second, on a machine with four times more work than cores. Nothing was lost, but it missed three limits:
+
+| Step | Worst stall | Its limit | Took | Its load lasts |
+|---|--:|--:|--:|--:|
+| Members and storage nodes forward | 0.94 s | 1 s | **46 s** | 25 s |
+| Brokers forward | 1.77 s | 3 s | 19 s | 20 s |
+| Everything back | **3.76 s** | 1 s | **82 s** | 40 s |
+| Finalize | 0.08 s | 1 s | 0.2 s | 5 s |
+
+The long stall began as the first broker of this build stopped, at level 1. It has not been traced. The lengths of the loads were guesses, and the restarts that came after a load had ended were not judged.
