@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
+use ledger::archive::Name;
 use ledger::scrub::{Progress, Step};
-use ledger::{ShardId, Time, WallTime};
+use ledger::volume::page;
+use ledger::{ClosedGeneration, ShardId, Time, WallTime};
 use pack::{Archive, MemoryBucket, names};
 
 use crate::check::ensure;
@@ -39,6 +41,7 @@ impl Scrubs {
             let Some(own) = record.archive_name(step.shard).and_then(head) else { continue };
             let originals = Vec::from_iter(own.originals.iter().copied().filter_map(head));
             for head in originals.iter().chain(Some(&own).filter(|own| !own.name.is_index)) {
+                let record = &ledgers_in(head.name, record, own.name, &archive);
                 for object in head.packs_for(record).into_iter().map(|pack| names::pack(head.name, pack)) {
                     let read_at = self.read_at.get(&object);
                     ensure!(
@@ -50,4 +53,32 @@ impl Scrubs {
             }
         }
     }
+}
+
+/// The record with only the ledgers that are read from this `original`. A volume may list a ledger for the sake of its later
+/// generations, although that was trimmed from the earlier ones before they were merged.
+fn ledgers_in(
+    original: Name,
+    record: &ClosedGeneration,
+    name: Name,
+    archive: &Archive<MemoryBucket>,
+) -> ClosedGeneration {
+    let mut record = record.clone();
+    record.ledgers.retain(|&ledger, _| {
+        if !name.is_index || !ledger.is_topic() {
+            return true;
+        }
+        let span = page::span(name.key.generation, ledger);
+        // A deposed owner's index may have expired in part.
+        let Ok(found) = archive.read(name, &span).now_or_never().expect("memory answers") else {
+            return true;
+        };
+        let parts = page::decode(&found[0].bytes).expect("this build has written it");
+        // Those of a volume that was merged on the disks have lower numbers than its own.
+        let is_merged = original.key.generation != original.last;
+        parts
+            .iter()
+            .any(|part| part.generation == original.last || (is_merged && part.generation < original.last))
+    });
+    record
 }
