@@ -218,6 +218,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A rebuild believed an old copy of a disk](a-rebuild-believed-an-old-disk.md)
 - [A rebuild forgot a hand-over, and which bucket was the cluster's](a-rebuild-forgot-the-site-and-the-bucket.md)
 - [A rebuild forgot a rack](a-rebuild-forgot-a-rack.md)
+- [A rebuild gave a Kafka group a deleted topic's offset](a-rebuild-revived-a-groups-offset.md)
 - [A rebuild gave up the disks' copies of all that was archived](a-rebuild-dropped-the-disks-copies.md)
 - [A rebuild of etcd dropped the shards that had just been restored](a-rebuild-dropped-restored-shards.md)
 - [A rebuild renumbered the schemas of a feed that was being declared](a-rebuild-renumbered-a-new-feeds-schemas.md)

@@ -2,9 +2,9 @@
 
 import json
 
-from harness import wait_until
-from librdkafka import KafkaError, KafkaException, confluent_kafka
-from trips import PATIENCE, admin_of, depot, read, send
+from harness import require, wait_until
+from librdkafka import KafkaError, KafkaException, TopicPartition, confluent_kafka
+from trips import PATIENCE, admin_of, consumer_of, depot, read, send
 
 admin = confluent_kafka.admin
 
@@ -54,4 +54,28 @@ def a_topic_is_created_changed_and_deleted(folder):
         return not wrong, str(wrong or f"all {len(seen)} steps are right")
 
 
-ALL = (a_topic_is_created_changed_and_deleted,)
+def a_deleted_topics_offset_stays_void_after_a_rebuild(folder):
+    with depot(folder) as cluster:
+        path = "persistent/public/default/scans"
+        cluster.must("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": -1, "retentionSizeInMB": -1})
+        cluster.must("PUT", path)
+        send(cluster, "scans", [{"value": f"old-{number}"} for number in range(10)])
+        consumer = consumer_of(cluster, "billing")
+        consumer.commit(offsets=[TopicPartition("scans", 0, 7)], asynchronous=False)
+        # Asking has the topic's owner vouch for the offset, so that the group knows which topic it is of.
+        require(consumer.committed([TopicPartition("scans", 0)], PATIENCE)[0].offset == 7, "the commit did not count")
+        consumer.close()
+        cluster.must("DELETE", f"{path}?force=true")
+        cluster.must("PUT", path)
+        send(cluster, "scans", [{"value": f"new-{number}"} for number in range(12)])
+        require(*cluster.rebuild_etcd())
+        cluster.up()
+        consumer = consumer_of(cluster, "billing", **{"auto.offset.reset": "earliest"})
+        consumer.subscribe(["scans"])
+        first = consumer.poll(PATIENCE)
+        value = first.value() if first is not None else None
+        consumer.close()
+        return value == b"new-0", f"the group begins with {value}"
+
+
+ALL = (a_topic_is_created_changed_and_deleted, a_deleted_topics_offset_stays_void_after_a_rebuild)

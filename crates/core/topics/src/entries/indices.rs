@@ -80,6 +80,11 @@ impl Indices {
         index >= era_of(open)
     }
 
+    /// Whether this count began in the era of `index` or before, so that no salvage has come between the two.
+    pub fn began_by(&self, index: u64) -> bool {
+        self.scale.origin <= index
+    }
+
     /// Counts an entry that a takeover has found beyond the checkpoint.
     pub fn replay(&mut self, metadata: &Metadata) {
         if probe::planted(Bug::ReplayForgetsIndex) {

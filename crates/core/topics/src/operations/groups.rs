@@ -90,10 +90,13 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     }
     let ledger = shard.table.find(&follow.topic);
     let ordinal = ledger.map(|ledger| shard.table[ledger].ordinal);
-    // A salvage may give a topic another ordinal, but also begins another era.
+    // A salvage may give a topic another ordinal, but then also counts it anew, in another era. A rebuild begins an era too,
+    // and does neither.
+    let indices = ledger.and_then(|ledger| shard.table[ledger].entries.indices.as_deref());
     if let (Some(meant), Hold::Exactly(index)) = (follow.ordinal, follow.hold)
         && ordinal != Some(meant)
-        && Indices::is_of_era(index, cx.log.open_generation())
+        && (Indices::is_of_era(index, cx.log.open_generation())
+            || indices.is_some_and(|it| it.began_by(index)))
     {
         return answer(shard, &follow, Followed::Gone);
     }
