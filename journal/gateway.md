@@ -1,6 +1,6 @@
 # The gateway: an address that outlives a broker
 
-**Verdict.** Clients call a gateway, which has a port for each lane and lets its kernel forward the packets. When a broker has lost its shards and fails the gateway's checks, the gateway resets its clients. Default Java, Go and Python clients, idle consumers included, then leave a silently dead broker in 1.0 to 1.3 s. Moving the dead broker's address is as fast and costs no CPU, but cannot be a default. **This stands.**
+**Verdict.** Clients call a gateway, which has a port for each lane and lets its kernel forward the packets. When a broker has lost its shards and fails the gateway's checks, the gateway resets its clients. Default Java, Go and Python clients, idle consumers included, then leave a silently dead broker in 1.0 to 1.3 s, though Go sometimes needs up to 2.4. Moving the dead broker's address is as fast and costs no CPU, but cannot be a default. **This stands.**
 
 ## The problem
 
@@ -55,7 +55,9 @@ The CPU is that of a release build at 30,000 messages a second, on a quiet EPYC.
 
 ## What is left
 
-The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. When a standby gateway took the address over, active clients stalled for 3.4 s, until the brokers had given the dead gateway up and let go of its Exclusive consumers. The standby does not know the idle ones, which wait for their ping. The console does not show gateways.
+**Go's publishers took 1.8, 2.0 and 2.4 s in three of five later runs**, where Java and Python took 0.9 to 1.6. The last of those included a restart of the gateway. In the one log that we read, Go's connections to living brokers were closed during its return. That looks like [the hang-up when a topic moves back to an earlier owner](bugs/attach-overtook-its-own-sends.md), but we have not shown it. Go's 1.1 to 1.3 s in three runs with a clean stop look the same. The earlier runs, which had neither, came before the owners' invitations, so rule those out first.
+
+The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. When a standby gateway took the address over, active clients stalled for 3.4 s, until the brokers had given the dead gateway up and let go of its Exclusive consumers. The standby does not know the idle ones, which wait for their ping. In one run of three, Go took 16 s, which was not traced. The console does not show gateways.
 
 In the case `idle-crowd`, a lost broker's 3,334 silent connections were reset after 1.3 s, and none of the other 6,666.
 

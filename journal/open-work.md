@@ -27,7 +27,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. Data of a few hours now has more sources, by calculation. Data of under an hour still has four. |
 | A returned zone refills at 30 MB/s a node | [36 on one machine](repair.md#a-zone-that-returns-empty), and 6 at full size | Repeat it at full size. |
 | One slow disk makes repair 1.3 times as long | About twice on five nodes, and within the noise on twelve | Run `repair-beside-slow-disk` on a quiet machine. |
-| Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md) | A gateway's own silent death costs its clients a minute, or 3.4 s with a standby that takes its address over. Tell the standby of the connections, so that it can call the idle ones back. |
+| Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md), and up to 2.4 s for Go | Trace why living brokers close Go's connections as it returns. A gateway's own silent death costs its clients a minute, or 3.4 s with a standby that takes its address over. Tell the standby of the connections, so that it can call the idle ones back. |
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
