@@ -37,7 +37,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 - [Half a year of history](history-in-the-bucket.md#figures) takes 9 GB in the brokers by calculation, where 3 were the aim. Over half is timelines. A volume's record still lists its topics, and each roll writes those lists. The next step is one volume for all history, with retention and the timeline resolved through its pages.
 - [A restore](scrub.md#figures) no longer grows with the archive, but has not been run with 1,024 shards of 1,950 topics.
-- [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache. One lane drains a feed from the bucket at 33 to 72 MB/s, where 100 were the aim; a release build was not timed.
+- [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache. One lane drains a feed from the bucket at 42 to 93 MB/s, where 100 were the aim. A shard should tell its log of a new feed at once, and not at its next look.
 - [Two million topics](two-million-topics.md) attach at 32,000 a second on ten cores, which is just the aim, and have not been run at full size. The rival without etcd is five times as fast, but only its attach was built.
 - When a broker dies among them, all topics are served within 2.2 s, but busy topics and feeds wait 0.8 s for their shard to be loaded, where the aim is 0.5.
 - [Every broker mirrors all schemas](two-million-topics.md#schemas-at-this-size). That is free for a feed's sources, but two million topics with schemas of their own would take 600 MB in each broker, outside its budget. Its first copy must end before etcd compacts, which is a minute.

@@ -52,17 +52,23 @@ Two options were only reasoned about. A second copy in the order of time doubles
 
 The trial that found the problem had one generation of 160 MB and a Python consumer. It now fetches 1.1 bytes for each and not 49, at 32 MB/s and not 2.
 
-For the speed, one lane served four shards of 1,950 vehicles with generations of 58 MB, and took 4,500 publishes a second meanwhile. The store was in memory, and took 30 ms for a request and a second for each 80 MB. `ledgerline bench` consumed. Each figure is from one run of the build for tests, with priority on a busy machine. The newest generations were still on the disks, which is why the first row fetched less than it delivered.
+For the speed, one lane served four shards of 1,950 vehicles with generations of 58 MB, and took 4,500 publishes a second meanwhile. The store was in memory, and took 30 ms for a request and a second for each 80 MB. `ledgerline bench` consumed. Each row is one run, with priority on a shared machine. The release build had no link-time optimisation. The newest generations were still on the disks, which is why some rows fetched less than they delivered.
 
 | Messages | MB/s | Times the live rate | Bytes fetched for each | The broker's µs for each | Publish p99, ms |
 |---|--:|--:|--:|--:|--:|
-| 256 bytes | 33 | 29 | 0.75 | 9 | 5 to 9 |
-| 1,000 bytes | 72 | 16 | 1.01 | 18 | 5 to 10 |
+| 256 bytes, the build for tests | 33 | 29 | 0.75 | 9 | 5 to 9 |
+| 256 bytes, release | 42 | 36 | 0.98 | 8 | 6 to 15 |
+| 1,000 bytes, the build for tests | 72 | 16 | 1.01 | 18 | 5 to 10 |
+| 1,000 bytes, release | 93 | 21 | 1.01 | 14 | 4 to 15 |
+| The same, with more on the disks | 126 | 28 | 0.87 | 12 | 6 to 12 |
+| The same, written at once after the feed's declaration | 74 | 17 | 9.64 | 18 | 5 to 25 |
 
-**The aim of 100 MB/s for a lane is missed.** At 256 bytes that would be 2.6 µs for a message, and the broker was using more than one core, so the bucket is no longer what limits it. While a subscription had one read at a time, and backlogs had a cap, the first row was 8 MB/s.
+A shard learns that it has a feed at its next look, which comes within five seconds. In the last run it wrote its first generations in that time, so they probably had the old layout. The other release runs waited seven seconds.
+
+**The aim of 100 MB/s for a lane is missed** wherever all came from the bucket, and the publishes' p99 passed 10 ms in some seconds. At 256 bytes that would be 2.6 µs for a message, and the broker was using more than one core, so the bucket is no longer what limits it. While a subscription had one read at a time, and backlogs had a cap, the first row was 8 MB/s.
 
 ## What is left
 
-- Generations that were uploaded before level 2, or in a shard's first seconds under a new owner, keep the old layout.
+- Generations that were uploaded before level 2, or in the first five seconds of a feed or of a new owner, keep the old layout.
 - The feeds of one broker need two rows each. Beyond that they fetch blocks again: by calculation, when the subscriptions that are behind, each at another place, together cover 5 MB/s of live traffic on a lane. Nothing makes them take turns.
 - The head is a quarter of what a vehicle fetches. Its runs could take a third of their bytes in a new format. A generation of 135 MiB costs that reader 6 ms of processor time, so a day takes 3 s.
