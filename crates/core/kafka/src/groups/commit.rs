@@ -100,10 +100,9 @@ impl Commit {
                 return Err(at.cx.report_shortage("memory for another offset"));
             }
             let index = asked.committed_offset.try_into().or(Err(Code::InvalidRequest))?;
-            let ordinal =
-                earlier.filter(|earlier| earlier.index <= index).and_then(|earlier| earlier.ordinal);
-            let commit = stored::Commit { topic, ordinal, index, metadata: metadata.into(), serial };
-            let wait = if ordinal.is_some() || probe::planted(Bug::CommitBeforeHold) {
+            // The owner is asked every time, since the topic may have been made anew after the last commit.
+            let commit = stored::Commit { topic, ordinal: None, index, metadata: metadata.into(), serial };
+            let wait = if probe::planted(Bug::CommitBeforeHold) {
                 Wait::Nothing
             } else {
                 let follow = letter(&at.name(), &commit, Hold::AtLeast(index), false, at.cx);

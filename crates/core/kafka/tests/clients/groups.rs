@@ -143,6 +143,26 @@ fn an_offset_is_not_told_while_its_topics_owner_cannot_vouch_for_it() {
 }
 
 #[test]
+fn a_commit_on_a_topic_that_was_made_anew_outlives_the_broker_from_its_answer_on() {
+    let (mut rig, mut caller) = filled();
+    commit(&mut rig, &mut caller, NOBODY, 4);
+    rig.tick(None);
+    let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Delete };
+    rig.input(pulsar::Input::Cluster(lane::Input::Admin(RequestId(2), request)));
+    rig.tick(None);
+    for number in 0..10 {
+        while receipt(caller.ask(&mut rig, &batch(8, number..number + 1))).0 != 0 {}
+    }
+    caller.tell(&mut rig, &kafka::commit(GROUP, NOBODY, TOPIC, 7));
+    while caller.heard::<OffsetCommitRequest>(&mut rig).is_none() {
+        rig.answer_storage(None);
+        rig.flush();
+    }
+    let mut caller = take_over(&mut rig);
+    assert_eq!(committed(&mut rig, &mut caller), Some(7));
+}
+
+#[test]
 fn a_commit_on_a_topic_that_does_not_exist_is_refused() {
     let (mut rig, mut caller) = begin();
     let answer = caller.ask(&mut rig, &kafka::commit(GROUP, NOBODY, "missing", 0));
