@@ -1,6 +1,6 @@
 # What is left on the way to 0.2.0
 
-**This is a record** of what had been tried and was still open when the upgrade level, the known losses and the model of a node's health had been merged. [The known issues](../docs/reference/known-issues.md) have what a user can meet. Each line links to the entry with the figures.
+**This is a record** of what had been tried and was still open before the first run of the new code at full size. [The known issues](../docs/reference/known-issues.md) have what a user can meet. Each line links to the entry with the figures.
 
 ## Losses and wrong answers
 
@@ -53,6 +53,8 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## Bytes and syncs
 
+- **A backlog from a real disk now [breaks the gate](reading-ahead.md#beside-010-on-a-quiet-machine) of the publishes beside it.** That is a step back from 0.1.0, and comes first.
+- A topic's hot state has [not been laid out anew](lanes-last-microseconds.md#behind-gateways-and-a-stale-profile), and the yardstick has not run since the profile was recorded.
 - [A gigabyte of large entries](copied-once.md) costs 10.5 CPU seconds with its data in memory, where the aim is 6. Most is the kernel's sending and waking.
 - [A segment that is kept](written-once.md) is a new file, whose syncs are slower. The files of expired chunks could be reused.
 - Storage costs one sync for each beat on every node. [Writing to half of the ring](syncs-by-load.md) at a time is designed, and needs four drills.
@@ -64,7 +66,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## Kafka's clients
 
-[Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
+[A forgotten producer cannot go on](bugs/a-forgotten-kafka-producer-cannot-go-on.md), and nothing has been timed beside Kafka. [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
 
 ## Operators' tools
 
@@ -81,4 +83,4 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - The workarounds for deliveries, acks and a consumer's admission are not yet behind one hook each. Nobody has switched each workaround off under Go 0.22 and Java 5 to see whether it is still needed.
 - The private terms have not been given the field's words.
 - The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it.
-- The optimisation profile is stale.
+- The optimisation profile was recorded at `4aa9fd55`, and has no traffic of MQTT or Kafka.

@@ -47,6 +47,28 @@ What each change gains alone was mostly counted, and not timed:
 
 **The price** is that quick publishes may slow to half of the gate, where they used to be kept within a fifth of their usual time. The drills `catch-up` and `short-absence` still demand that fifth, or 1 ms, and have not run since. By the last row above they may miss it on a lane whose publishes are quick. `backlog_bytes_per_second` brings a limit back.
 
+### Beside 0.1.0, on a quiet machine
+
+`tools/peers/streams/compare --backlog-mb 1500 --seconds 4` ran on an idle EPYC with a disk, three times each, alternately. The new build is `8c7b6835`, with a stale profile, and from before the window was made to grow within a second. The host withheld 499 s of the processors in the third run of 0.1.0, and 45 s in the second of the new build.
+
+| | 0.1.0 | Now | Aim |
+|---|---|---|---|
+| 100 partitions, highest MB/s delivered | 357, 343, 110 | 462, 439, 441 | about 490 |
+| ...bytes written for each | 6.1, 6.1, 6.1 | 3.2, 3.2, 3.2 | 3.3 |
+| ...CPU seconds for each GB | 11.9, 12.1, 31.6 | 8.2, 8.6, 8.1 | 6 |
+| ...publish p99 at half of that rate, right after the overload, ms | 1,342, 1,673, 64 | 2,546, 2,546, 2,703 | 5 |
+| One topic in overload, MB/s acknowledged | 317, 289, 101 | 343, 338, 322 | |
+| ...and delivered | 36, 28, 11 | 340, 340, 322 | about 550 |
+| A cold backlog of 100 partitions, alone, MB/s | 1,031, 749, 990 | 1,074, 1,082, 984 | |
+| ...beside 30 MB/s of publishes | 258, 220, 257 | 482, 326, 372 | 1,200 |
+| ...**their p99, ms** | 3.5, 5.2, 3.7 | **14.9, 13.2, 26.6** | 10 |
+| A cold backlog of one topic, alone, MB/s | 312, 240, 310 | 688, 661, 595 | |
+| ...beside those publishes | 102, 106, 106 | 295, 200, 194 | 500 |
+| ...**their p99, ms** | 4.2, 15.5, 4.5 | **69.6, 95.8, 5.5** | 10 |
+| 300,000 single messages drain beside 20 publishes a second, s | out of time | 1.1, 2.7, 1.2 | 2 |
+
+**Without the cap, a backlog from a real disk breaks the gate** in five runs of six, where 0.1.0 broke it in one. So the window does not yet protect publishes there. We did not separate that from [the slower syncs of kept segments](written-once.md#what-it-costs), which these publishes also meet. The p99 of seconds at half the rate is not traced either. It may be the overload's remainder, since both builds have it.
+
 ## Wrong guesses
 
 - "Noise on the disk will stall the window." In the model it did not. It hid the harm instead, so that the window overshot the link. What did stall it was found only by printing each tick of a real broker: one slow tick, and then seconds of slow growth beside publishes that took 0.4 ms.

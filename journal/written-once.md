@@ -34,6 +34,8 @@ Batches of 1 KB messages from the Java client reached 204 to 312 MB/s, where Kaf
 
 Five nodes took 130 MB/s in entries of 100 KB, on a busy machine. Over four seconds they wrote 755 MB/s before, and 402 after: 5.8 bytes for each, and 3.08. A node's first buffer is always copied, so a whole run of nine seconds came to 3.3.
 
+On a quiet machine with Java's batches it is 3.2 bytes for each, and the highest rate rose by about a quarter, together with [the other changes](reading-ahead.md#beside-010-on-a-quiet-machine).
+
 ## What it costs
 
 **A sync into a new file is slower**, because the file system must record the blocks' first use. To write zeros beforehand would be the second write again. Five writers on one busy ext4 disk, the median of two runs each:

@@ -111,6 +111,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
 - [A fenced Go producer forgot its open batch](go-forgot-its-open-batch.md)
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
+- [A forgotten Kafka producer cannot go on](a-forgotten-kafka-producer-cannot-go-on.md)
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
