@@ -66,7 +66,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## Kafka's clients
 
-[A forgotten producer cannot go on](bugs/a-forgotten-kafka-producer-cannot-go-on.md), and nothing has been timed beside Kafka. [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
+[A forgotten producer cannot go on](bugs/a-forgotten-kafka-producer-cannot-go-on.md), [a late resend can stall Java](bugs/a-kafka-resend-fell-out-of-the-window.md), and nothing has been timed beside Kafka. [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, DeleteRecords, fetch sessions, and compaction by `cleanup.policy`. Pulsar's compaction takes an empty value of theirs for a deletion, and a binary key for its namesake in Base64. No alert names a group that has been idle for long. A token is checked on the lane's own thread. The promise check records none of these clients.
 
 ## Operators' tools
 

@@ -103,6 +103,11 @@ The builds after `c27398b7` were optimised a little less than a release, and tho
 | `75643cee` | `mixed`, 281598 | 50 | 122,464 | **B12, D36 and D125 broke**, because a consumer of pulsar-rs [hung in its close](bugs/pulsar-rs-hangs-in-its-close.md). That is the client's fault, and now has a case and an excuse. The same record was judged again, and was clean. |
 | `75643cee` | `mixed`, 900608, with Java 5.0.2 in place of 4.2.4 | 33 | 87,340 | Clean |
 | `5ac846a3`, a debug build | `moves`, 627455 | 30 | 78,695 | **B12, D36 and D90 broke.** Both of a Shared subscription's consumers, which were Go's, never returned from a subscribe to a partitioned topic while brokers restarted. Nothing was lost. The log of one fits [that known fault](bugs/go-subscribe-never-returned.md), which has an excuse only on feeds. The wire was not read to confirm it. |
+| A debug build just after `10d3967e` | `mixed`, 623344 | 30 | 84,045 | Clean, with `--answers-only` on a very busy machine |
+| The same | `moves`, 623344 | 36 | 90,792 | **D101 broke.** Both of Go's consumers of a feed's subscription never returned from their first subscribe. Nothing was lost: a last consumer got all 48,900 messages, before the brokers' restart and after. The logs fit [the known fault](bugs/go-subscribe-never-returned.md), but its excuse was not granted, and we did not find out which of its conditions failed. |
+| `6aa7e525`, a debug build | `storm`, 576225 | 154 | 92,458 | Clean, with `--answers-only` |
+| `b8f194e0`, a debug build | `mixed`, 278822 | 36 | 84,438 | Clean |
+| `1a96068d`, a debug build | `mixed`, 144845 | 29 | 73,366 | Clean. It came after the last change to the product. |
 
 ### Attempts on single fixes
 
@@ -160,3 +165,37 @@ At `02fd92e1`, where packet IDs of level 1 get their digests, the second tester'
 
 The scripts that had shown earlier bugs ran at `75643cee` too. Of 106, two showed the clients' known faults with acks, and two met refusals that the changelog announces: a transaction's batch, and a view from inside a table that was made before the upgrade was finalized. Without batches, and in a finalized cluster, those two held, as did the other 102.
 Of twelve variants, ten held. In the other two, Java's `AUTO_CONSUME` met a door that was cut off, or a broker that was dead.
+
+### Kafka's clients, and the features beside them
+
+A fourth tester, who wrote none of the code, took these promises from promise 12 and [its page](../docs/develop/kafka.md). All builds were debug builds, and the programs are not in the repository.
+
+- What is acknowledged to an idempotent producer is stored once, in its order, at the offset that it was told.
+- An offset never names two records. In a topic that is stamped from its creation, offsets are consecutive.
+- A confirmed commit stays, a group holds what it has not committed, and its offsets go with their topic.
+- Keys, values, headers and times arrive unchanged, and Pulsar's readers see the same log.
+- A feed has each record once and in order, and refuses a produce.
+- A fault costs only time.
+
+In the main attempt, Java 4.4 and librdkafka wrote seven partitions beside Pulsar's Python client, Paho at QoS 2 over TCP and WebSocket, and sixteen HTTP callers, at about 5,000 messages a second. Three groups read them and their feed. Brokers were killed, paused and stopped, storage nodes were killed and paused, and so on. Every receipt, record and commit was written down, and then judged against a last reading.
+
+| Build and seed | Faults | Acknowledged | Outcome |
+|---|---|---|---|
+| Just after `10d3967e`, 299530 | 15 | 402,676 | 16 doubles were counted, and those that were printed were Paho's. The trucks lacked the mend for [its known fault](bugs/paho-publishes-a-released-message.md). |
+| The same, with that mend | 15 | 424,048 | Held |
+| The same build, 432693: topics stamped late, Pulsar's deduplication, two rebuilds and a growth | 12 | 343,924 | librdkafka's group was never assigned the new partition, probably because it asks only every five minutes. All else held. |
+| `e4931618`, 941746: no retention, so only the groups held messages | 10 | 310,769 | Held |
+| `b8f194e0`, 375880 | 12 | 394,024 | Held |
+| `b8f194e0`, 764662: mostly pauses | 13 | 420,757 | **[Two of Java's producers stalled](bugs/a-kafka-resend-fell-out-of-the-window.md).** Nothing acknowledged was lost. On two of their partitions Pulsar's reader did not end where Kafka's had. They had probably gone on between the two readings, but that was not confirmed. |
+| The same with a log start offset of 0 in refusals, 215625 and 764662 | 24 | 857,917 | Held, but no producer was told that it was unknown, so **these prove nothing about that change**. A first try of both crashed the judge on a receipt without an offset. |
+| `1a96068d`, 220574 | 15 | 441,442 | Held |
+
+| Attempt | Outcome |
+|---|---|
+| A group's topic was deleted and made again, and etcd was rebuilt. | **The group was told its old offset, and skipped seven records.** `f9b6de5f` mends that. If the new topic is still empty at the rebuild, the old offset is still told, but lies before all its records. |
+| The same consumer committed in the new topic, and the broker died at once. | **The confirmed commit was lost**, after each of four kinds of deletion. At `1a96068d` all four held. |
+| Producers idled until they were forgotten, or ran on through a restore. | **[Java's stalled, and librdkafka's died](bugs/a-forgotten-kafka-producer-cannot-go-on.md).** franz-go went on after the restore, and lost nothing. |
+| A site of 64 shards with a trickle, entries of up to 1.5 MB, a feed and Kafka's commits was destroyed in mid-traffic and restored from a directory, seven times in three runs. 18 of their 55 faults killed the keeper alone. | All that was confirmed before each point came back, and the feed equalled its sources. No ID or offset named two messages. The last run was at `b8f194e0`. |
+| A namespace of 700 topics, with live producers and sometimes a feed, was deleted 33 times while brokers or etcd failed. Its names were used again each time. | The topics went all or none, nothing old returned, and nothing new was lost. The second run failed twice, since topics that were still listed proved empty. The script had not allowed for a decided deletion that ends late. With its seed, and a check that tells the old topic from a new one, it held. |
+
+Not tried with Kafka's clients: TLS, tokens, gateways, cut links, bad disks, an accepted loss, transactions, compaction, a time to live, and franz-go under faults other than the restore.

@@ -129,6 +129,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Java consumer went deaf after a failover](java-hid-its-epoch.md)
 - [A Java pattern was misread in silence](a-java-pattern-was-misread.md)
 - [A Kafka commit took a deleted topic's ordinal](a-commit-took-a-deleted-topics-ordinal.md)
+- [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
 - [A large snapshot stopped its shard for good](large-snapshot-stopped-its-shard.md)
