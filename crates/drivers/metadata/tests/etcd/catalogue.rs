@@ -129,8 +129,10 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
             held.push(pass);
         }
     }
-    topics::create(&evil, "evil/ns/t", 0).await.unwrap();
-    topics::remove(&evil, "evil/ns/t", None).await.unwrap();
+    // The pace grows with the quota, and the default quota gets it six times. This name costs over a minute of that.
+    let long = format!("evil/ns/{}", "t".repeat(400));
+    topics::create(&evil, &long, 0).await.unwrap();
+    topics::remove(&evil, &long, None).await.unwrap();
     let store = service.share(NAMESPACE);
     let others_carry_on = async {
         assert_eq!(

@@ -17,7 +17,7 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
     let memory = MemoryStore::new(etcd.settings());
     let mut feed = Feed::of(&etcd);
     for change in memory.snapshot() {
-        assert_eq!(feed.next().await, change);
+        assert_eq!(next_but_the_roster(&mut feed).await, change);
     }
 
     let start = memory.revision();
@@ -33,7 +33,17 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
         other => other,
     };
     for change in memory.changes_after(start) {
-        assert_eq!(without_revision(feed.next().await), without_revision(change));
+        assert_eq!(without_revision(next_but_the_roster(&mut feed).await), without_revision(change));
+    }
+}
+
+/// A real member enters itself on the roster, and the store in memory has no members.
+async fn next_but_the_roster(feed: &mut Feed) -> Change {
+    loop {
+        match feed.next().await {
+            Change::Roster(_, name, Some(_)) if name == "meta-0" => {}
+            change => return change,
+        }
     }
 }
 

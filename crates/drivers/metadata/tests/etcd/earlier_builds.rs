@@ -14,12 +14,14 @@ fn listing(key: String, record: &impl Record, lease: Option<Lease>) -> Op {
     Op::Put { value: encoding::encode(&key, record), key, lease }
 }
 
-/// How many nodes have a pledge after one has signed.
+/// How many nodes have a pledge after each has signed. One that is not yet a member pledges only itself.
 async fn pledged(client: &Client) -> usize {
-    let signer = Holder { node: "a".into(), disk: DiskId(1) };
-    let signature = Signature { signer, notes: Notes::default(), is_saved: true, random: 0 };
-    let question = Question::Sign(signature.into(), Vec::new());
-    eventually_some("a signature", async || seats::answer(client, &question).await.ok()).await;
+    for name in ["a", "b", "c"] {
+        let signer = Holder { node: name.into(), disk: DiskId(1) };
+        let signature = Signature { signer, notes: Notes::default(), is_saved: true, random: 0 };
+        let question = Question::Sign(signature.into(), Vec::new());
+        eventually_some("a signature", async || seats::answer(client, &question).await.ok()).await;
+    }
     let nodes = cluster::storage_nodes(client).await.unwrap();
     nodes.values().filter(|node| node.pledge != Pledge::default()).count()
 }
