@@ -14,6 +14,20 @@ The promise check's self-test passed 230 of 235 on a record from a starved machi
 
 The simulator does not run the agreed time, toggle Pulsar's deduplication, shorten the week of names, ask for a schema, or put a topic's state back under a device that subscribes. It demands an exact count of drops only where no ack is in doubt. Its fingerprint leaves the metadata's records out.
 
+## Single runs at 1a96068d
+
+These ran once each on a machine of their own, whose host withheld between 32 and 290 s of the processors in each run. So they are not quiet figures, and every miss needs a second look.
+
+| Run | Result |
+|---|---|
+| Two million topics attach, with 12 brokers | It had not ended after 105 s, and printed nothing. |
+| 150,000 devices on four cores | 44.7 s, where the aim is 30. Each took 11.8 KB. |
+| `clean-stop` | Java 0.64 s, Go 0.51 and Python 0.42, where the limit is 0.5. The balancer's moves took 0.43 s at most. |
+| `broker-crash` | The worst stall was 0.28 s. It missed three limits: the last shard served after 0.25 s (0.12), **ten topics took 1.79 of etcd's transactions (1)**, and the others' p99 was 30 ms (22.5). |
+| `catch-up` | It held, at 177 MB/s, with a p99 of 10.6 ms beside a quiet one of 10.8. |
+| `zone-cut-off` | The zone's topics were back in 1.69 s. The others' p99 was 10.6 ms, and 13.3 after the heal, where the limit was 10.0. |
+| The main job at 100,000 a second | **43.9 µs a message and a p99 of 25 ms**, beside the floor's 31.1 and 3.8. At 200,000 it fell behind. Whether that is the host or a step back is not known. |
+
 ## Failures
 
 | Aim | Now | The next step |
@@ -29,6 +43,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | One slow disk makes repair 1.3 times as long | About twice on five nodes, and within the noise on twelve | Run `repair-beside-slow-disk` on a quiet machine. |
 | Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md), and up to 2.4 s for Go | Trace why living brokers close Go's connections as it returns. A gateway's own silent death costs its clients a minute, or 3.4 s with a standby that takes its address over. Tell the standby of the connections, so that it can call the idle ones back. |
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
+| A subject that is short of memory can begin a transaction | [Idle blocks keep it](bugs/idle-blocks-refused-transactions.md) | Retire them when a charge is refused. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
 [At full size](where-the-time-goes.md) the tail matters most. [The balancer now relieves starved brokers](balancer.md#it-gave-starved-brokers-more), and one topic's backlog [is now read ahead](reading-ahead.md). Neither has been timed at that size. The drills `catch-up`, `short-absence`, `drain` and `overload-on-one-core` have not run since reading and [the order of a lane's work](deliveries-first.md) changed, and the first two may now miss their limit on p99.

@@ -494,6 +494,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Go's `Subscribe` never returned](go-subscribe-never-returned.md)
 - [Go's `Unsubscribe` was refused right after a seek](go-could-not-unsubscribe-after-a-seek.md)
 - [HTTP refused a token under the provider's new key](http-refused-a-new-keys-token.md)
+- [Idle blocks of numbers refused transactions](idle-blocks-refused-transactions.md)
 - [In a rolling upgrade with racks, the first new storage node ended every old node](a-pledge-ended-earlier-builds.md)
 - [Java consumers that shared a subscription without durability lost messages at a move](a-quick-sharer-passed-over-a-slow-ones-queue.md)
 - [Java could not ack a table's chunked row in a transaction](a-tables-chunks-cannot-be-held.md)

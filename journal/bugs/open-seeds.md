@@ -1,9 +1,15 @@
 # Seeds that still fail
 
 A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
-Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those with 93 at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
+Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those with 93 at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, unless their section names another.
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
+
+## One of 100,000 at 8bf25826
+
+In 397400064310 a storage node has not caught up at the end. Its repair is limited to 20,000 bytes a second, and it has pulled 2.39 MB in the 120 s, which is exactly that rate. So the settings give too little for its 1,466 generations. No control was run.
+
+**Open:** a run with `--backups` on a working tree of the same day found that a broker which no client can reach did not stand aside in 90 s. Its only client looked it up at seconds 19 and 38, and then only dialled it. That resembles [an older bug](seldom-lookups-never-added-up.md), and is not traced further.
 
 ## Eleven of 100,000 at 3b239131
 
