@@ -2,7 +2,7 @@
 
 .PHONY: build profile dist chart check test long lint test-programs scenarios crate-tests ci-cases cases newest-clients known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
-.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls transactions peers yardstick plots advisories help tools
+.PHONY: fuzz-guided mutants golden settings fixture demo example map bench audit client-suites pulsar calls transactions peers yardstick plots advisories help tools
 
 # A command whose output is filtered must still be able to fail.
 SHELL := bash
@@ -128,6 +128,10 @@ CLIENT ?= python
 example: build
 	@examples/harbormesh/run target/release/ledgerline $(CLIENT)
 
+## Show the example's trucks on a live map in your browser.
+map: build
+	@examples/harbormesh/map/run target/release/ledgerline
+
 ## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
 drills: build
 	@tests/cases/build
@@ -189,13 +193,14 @@ peers: build
 ## Time Ledgerline against the least that any durable broker must do. It wants a quiet machine with 32 cores.
 bench: build
 	@scripts/provide java python3
-	tools/yardstick/ratio target/release/ledgerline --server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
-	PATH=$(CURDIR)/target/tools:$$PATH tools/peers/streams/compare target/release/ledgerline \
-		--server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
+	export PATH=$(CURDIR)/target/tools:$$PATH; status=0; \
+	for tool in yardstick/ratio 'yardstick/ratio --shape few-sockets' peers/streams/compare; do \
+		tools/$$tool target/release/ledgerline --server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS) || status=1; \
+	done; exit $$status
 
 yardstick: bench
 
-## Draw the plots of journal/measurements.md again.
+## Draw the plots of the journal and the manual again.
 plots:
 	@scripts/provide matplotlib
 	target/tools/matplotlib/bin/python scripts/plot

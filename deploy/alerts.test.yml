@@ -15,6 +15,8 @@ tests:
       - {series: ledgerline_broker_scrub_damaged_shards, values: 0x70}
       - {series: ledgerline_broker_scrub_late_seconds, values: 3600x70}
       - {series: ledgerline_broker_restore_point_age_seconds, values: 240x70}
+      - {series: 'ledgerline_broker_far_point_age_seconds{instance="a"}', values: 2x70}
+      - {series: 'ledgerline_broker_far_point_age_seconds{instance="b"}', values: 240x70}
       - {series: ledgerline_broker_shards_forked, values: 0x70}
       - {series: ledgerline_broker_limits_unconfirmed, values: 0x70}
       - {series: ledgerline_broker_roll_call_absent, values: 0x70}
@@ -71,13 +73,14 @@ tests:
       - {series: ledgerline_broker_scrub_damaged_shards, values: 1x70}
       - {series: ledgerline_broker_scrub_late_seconds, values: 90000x70}
       - {series: ledgerline_broker_restore_point_age_seconds, values: 0+60x70}
+      - {series: ledgerline_broker_far_point_age_seconds, values: 0+60x70}
       - {series: ledgerline_credentials_unusable, values: 1x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 29}]
+        exp_samples: [{value: 30}]
 
   # Each node dies at a multiple of ten minutes, after which it has no series but `up`.
   - name: three zones fail piece by piece
@@ -202,3 +205,14 @@ tests:
         eval_time: 39m
         exp_samples:
           - {labels: '{alertname="ProxyDown"}', value: 1}
+
+  - name: of three that are a day behind, only the group that stands still is idle
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_subscription_backlog_seconds{subscription="kafka:left"}', values: 90000+60x70}
+      - {series: 'ledgerline_subscription_backlog_seconds{subscription="kafka:slow"}', values: 90000+10x70}
+      - {series: 'ledgerline_subscription_backlog_seconds{subscription="billing"}', values: 90000+60x70}
+    promql_expr_test:
+      - expr: count by (subscription) (ALERTS{alertname="KafkaGroupIdle", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{subscription="kafka:left"}', value: 1}]

@@ -140,6 +140,16 @@ groups:
         annotations:
           summary: "{{ $labels.subscription }} in {{ $labels.namespace }} is {{ $value | humanizeDuration }} behind"
 
+      # Without a commit, the oldest unread message ages by an hour in each hour.
+      - alert: KafkaGroupIdle
+        expr: >-
+          max by (namespace, subscription) (ledgerline_subscription_backlog_seconds{subscription=~"kafka:.*"}) > 86400
+          and max by (namespace, subscription) (ledgerline_subscription_backlog_seconds)
+          - max by (namespace, subscription) (ledgerline_subscription_backlog_seconds offset 1h) > 3300
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subscription }} in {{ $labels.namespace }} commits nothing, and has held messages for over a day"
+
       - alert: TransactionHoldsMessages
         expr: ledgerline_broker_undecided_transaction_seconds > 600
         labels: {severity: ticket}
@@ -213,6 +223,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The loss of this site would now cost the last {{ $value | humanizeDuration }}"
+
+      - alert: FarRackBehind
+        expr: min(ledgerline_broker_far_point_age_seconds > 0) > 60
+        labels: {severity: page}
+        annotations:
+          summary: "The loss of home would now cost the last {{ $value | humanizeDuration }}"
 
       - alert: ArchiveBehind
         expr: ledgerline_broker_unarchived_seconds > 300

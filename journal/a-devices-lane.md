@@ -34,6 +34,16 @@ All rows but the first are from builds without optimisation across crates, which
 
 We then asked for the memory of sixteen notes together, and of the next connection, as [the flat path](flat-path.md) does. At 80,000 a second, two runs without that took 51.3 and 45.6 µs and two with it 49.5 and 49.1, beside 29.9 for Pulsar's protocol. It was removed.
 
+## What goes into one frame
+
+A lane writes one mail to each other lane at the end of each turn, with a system call of its own. Thanks to the move, its publishes go to one lane of each other broker. So two brokers of two lanes exchange two frames each way in a beat, and not one. Notes for homes, and those of devices that have not moved, add the other pairs. Two of 42 brokers had 26 links each to the others' second lanes, where 41 would carry only publishes and 82 everything.
+
+One frame for each broker would at best halve that. With 41 neighbours and a beat of 1.5 ms, a lane has 27,000 chances a second to send a mail, and at 1.5 million messages a second it has 18,000 publishes and as many receipts. So by calculation a frame holds fewer than two. Only holding mail for several beats would fill the frames. Each link also carries mail one way, so TCP's acknowledgements never share a packet with an answer. One link for both ways would save those, and has not been built.
+
+## The planted bug
+
+With `move-settles-queue`, a connection that moves takes the messages that wait in it for stored. Only one seed with devices in eleven moves any, and seed 81 was the first to show the loss. We first had a moved connection give its home the name that it has at its new lane. Seed 58 caught that too, but only as a will that never came, and a planted bug must show as a wrong answer.
+
 ## Beside other servers
 
 One server and 10,000 devices of MQTT 3.1.1 with kept sessions, at 20,000 publishes a second and QoS 1, with nobody subscribed. Each is one run on the same overloaded machine, with data in memory. Nothing is relayed here. The three do not do the same work.

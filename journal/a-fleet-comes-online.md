@@ -34,6 +34,22 @@ That gate then slowed the return of devices with wills. A home makes such a devi
 
 The slow first ten seconds were not traced. A broker with 20,000 open files lets only 2,500 callers wait for its greeter, and the others call again.
 
+## A device that waits its turn is kept
+
+On 42 brokers of two lanes, a slow catalogue and an overload made the brokers close devices because "a shard has not answered for 30 s". The logs of two runs had 57,000 and 43,000 such lines. The closes were more, since a lane logged at most ten a second and counted nothing. Each of those devices then repeated its TLS handshake, and asked the same owner the same question.
+
+The limit of 30 s is there because the device's own broker may be cut off. An edge could not tell that from a queue, since an owner was silent in both cases. An owner now answers a repeated question with `Queued`, once notes have waited at that topic for 2 s. The edge counts its 30 s from the last such answer, up to five minutes in all. This is level 2.
+
+| Option | Outcome |
+|---|---|
+| **The owner says that the question waits** | Chosen. It costs one note a second for each device that waits so long. |
+| The edge takes any mail from the owner's lane for a sign of life | Not built. It costs no note, but shows neither that our notes arrive nor why this one waits. |
+| A longer limit for all | Not built. A device at a broker that is cut off would wait as long. |
+
+Four waits keep the 30 s: for a full backlog, of which only a close tells the device; at an owner without etcd; before the `CONNACK`, when the device gives up by itself; and after its socket has closed, since that would put its will off. A shard that is swamped still drops notes in silence. The change is shown by tests in `crowds.rs`, and has not been run on that cluster.
+
+A reason that is no fault of the device now gets one line, and then a count every ten seconds.
+
 ## Known devices in a full namespace
 
 A namespace that had used up its share of a lane refused three things that a known device needs: its topic's producer, which is closed after 90 idle seconds; its session's growth when its will comes back; and the new session and guest of one that starts clean. The first is now owed, and the others are believed like any returning client. Only a new topic, a new kept session and a new subscription must fit in the share.
@@ -52,3 +68,7 @@ These are the bytes that one lane's heap holds for each device, counted by the t
 Most of the saving was spare room. A `BTreeMap` takes eleven places for its first entry, and a device had nine such maps, with 1.5 KB for a tap's alone. Queues kept their last buffers. What is left is led by the topic itself at 1.4 KB, its subscription at 1 KB and the connection at 0.9 KB.
 
 A broker's resident memory is well above that, since it keeps its peak and its buffers. Among 51,000 plain devices it fell from 14.7 KB for each to 12.7, where a Pulsar producer with a socket and a topic takes 7.2. With TLS, a will and a filter it is 27 KB. `rustls` keeps a buffer of 4 KB for each connection, which only its unbuffered interface avoids, and that has no way to choose a configuration by the caller's hello.
+
+Part of those figures is a broker's fixed cost. One broker of one lane grew by 20.5 MB for 1,000 plain devices, by 47 MB for 4,000 and by 90 MB for 9,000. So a further device takes 8.7 KB, and 12.6 KB with a will and a filter, on top of about 11 MB. Each is one run, without TLS. That still misses the aim of 6.
+
+A profile of 10,000 joins at that broker found no large item to take. No function of the lane had over 8% of its time, the kernel had a quarter, and etcd took more time than the lane. The profile includes the cluster's start and twelve idle seconds.

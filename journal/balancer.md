@@ -64,3 +64,18 @@ The earlier lesson still holds, so relief comes only while at least half of the 
 | **A rule of its own, beside the evening** | Chosen. |
 
 A model of that cluster, in the unit tests, leaves the starved broker with 7 of 24 shards after 10 s, and then moves nothing. The simulator's drill `OverworkedBroker` demands that such a broker loses shards and gains none, and catches the old rule as the planted bug `FeedTheStarved`. The drill `starved-in-an-overload` has real processes, but its one run, on a busy machine, showed no gain of this rule alone: the broker stood aside 0.3 s before the balancer relieved it. The rule has not run at full size.
+
+## It planned moves to a dead broker
+
+On 42 brokers, default Java consumers once stalled for 4.1 s in a run in which one broker was killed and came back. The balancer's log showed a plan 2.6 s after the kill, with ten moves to the dead broker.
+
+Only a shard's first three successors hear the witnesses, so among 42 the balancer had heard no accusation. The dead broker still had its record, and no shards, which is how a newcomer looks. The owners silenced their ordered consumers for a move that never came, and gave up after 4.1 s. When the broker returned 8 s later, it found the plan and claimed those shards, by then without any quiet.
+No drill had shown it, because among six brokers every one is a successor of some shard of every other.
+
+- The balancer plans nothing for a broker from which a shard has been taken without a plan, for as long as a lease and 2 s. It reads that from the shards' records, so nothing new is sent.
+- It replaces a plan at once whose targets have all failed or restarted.
+- A broker makes no move of a plan that it has only found at its start, unless the owner invites it.
+
+We first blamed the broker's return, since the client reported the stall just then. That was its first report, which covered all the time before.
+
+**Tests.** `no_move_is_planned_to_a_dead_broker_while_its_lease_lasts`, with the planted bug `plan-for-the-dead`, and `a_broker_claims_no_shard_for_a_plan_that_it_has_only_found_at_its_start`.

@@ -25,6 +25,8 @@ here; each fault got a small test of our own.
 | Partition counts come in quotes | Rust |
 | No non-persistent topics, termination, peeking, holding quotas, or clients' labels in the stats | all |
 
+Kafka's clients came later. Of the 61 tests of librdkafka's that passed against Kafka behind a proxy with our calls, 60 pass here. Of franz-go's 21, 17 do. The five that fail want what the proxy passed on from Kafka itself: a topic's own `max.message.bytes`, compressed batches in a fetch, and a compacted topic's refusal of a record without a key.
+
 Java's suite needs Pulsar's own broker in its process, so we did not run it. Instead 42 scenarios of our own printed what they saw
 on Pulsar 4.2.4 and here, and we compared the two. Two differences were faults: a reader's key ranges were ignored, and so was
 Key_Shared's permission to deliver out of order. The rest are listed in the guide.
@@ -54,7 +56,7 @@ moved. No broker can mend that, so the guide now says so, and only Go's test of 
 
 ## From a run by hand to one command
 
-We had run the suites once, by hand. The next round's refusals then broke seven of their tests, and we did not notice
+We had run the suites once, by hand. Refusals that were added later then broke seven of their tests, and we did not notice
 ([what to refuse](refusals.md)). With those mended, 1,194 of 1,277 pass. The build before the refusals passed 1,165, but most of the
 gain is in how the suites are run, and none is a better broker:
 

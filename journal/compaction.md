@@ -32,7 +32,7 @@ A pass begins by itself only when the new bytes exceed twice the table. With a s
 
 ## What it achieved
 
-The same 120,000 trucks opened in 0.56 to 1.17 s in a warm JVM, and in 1.6 to 2.1 s in a new one, on a busy machine at `144b5ddc`. The aim was 1 s. At `c27398b7` a pass costs 10 to 14 µs for each message, and compacting 300,000 keys after only 100 changes costs 1.4 s of CPU, since the whole table is copied.
+The same 120,000 trucks opened in 0.56 to 1.17 s in a warm JVM, and in 1.6 to 2.1 s in a new one, on a busy machine, with the code of [a branch that was lost](bugs/fixes-that-were-left-behind.md). The aim was 1 s. At `c27398b7` a pass costs 10 to 14 µs for each message, and compacting 300,000 keys after only 100 changes costs 1.4 s of CPU, since the whole table is copied.
 
     tools/peers/compaction/compare BINARY pulsar
 

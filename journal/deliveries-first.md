@@ -1,6 +1,6 @@
 # Deliveries come before new publishes
 
-**Verdict: a lane writes a consumer's queue as soon as that is full, reads a consumer's acks in full, and takes at most about 4,096 publishes of busy sockets in a turn. Consumers then get what is acknowledged, also in an overload. It stands.**
+**Verdict: a lane writes a consumer's queue as soon as that is full, reads a consumer's acks in full, and takes at most about 4,096 publishes of busy sockets in a turn. Consumers then get what is acknowledged, also in an overload. It stands.** At the release, though, [one overloaded topic's consumer fell behind](figures-of-0.2.0.md#streams-and-backlogs) in two runs of two.
 
 ## The problem
 

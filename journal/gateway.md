@@ -55,7 +55,9 @@ The CPU is that of a release build at 30,000 messages a second, on a quiet EPYC.
 
 ## What is left
 
-**Go's publishers took 1.8, 2.0 and 2.4 s in three of five later runs**, where Java and Python took 0.9 to 1.6. The last of those included a restart of the gateway. In the one log that we read, Go's connections to living brokers were closed during its return. That looks like [the hang-up when a topic moves back to an earlier owner](bugs/attach-overtook-its-own-sends.md), but we have not shown it. Go's 1.1 to 1.3 s in three runs with a clean stop look the same. The earlier runs, which had neither, came before the owners' invitations, so rule those out first.
+**Go's publishers took 1.8, 2.0 and 2.4 s in three of five later runs** on a busy machine, where Java and Python took 0.9 to 1.6. Living brokers closed Go's connections during its return. We suspected the owners' invitations, which were new then, and that was wrong.
+The client's log shows [the hang-up when a topic moves back to an earlier owner](bugs/attach-overtook-its-own-sends.md#why-the-hang-up-stays). Eight seconds before the fault, the balancer had moved those topics to the broker that then died, and the takeover brought them back. The closed connection also fails the lookups and attaches that are under way on it, and the client waits 0.1 s after its first failure and twice as long after each further one.
+In four more runs of the family's cases Go was at most 0.1 s slower than Java.
 
 The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. When a standby gateway took the address over, active clients stalled for 3.4 s, until the brokers had given the dead gateway up and let go of its Exclusive consumers. The standby does not know the idle ones, which wait for their ping. In one run of three, Go took 16 s, which was not traced. The console does not show gateways.
 

@@ -1,9 +1,9 @@
 # What half a year of history costs etcd and the brokers
 
-**Verdict.** With a bucket, a shard merges by how many ledgers its records list, so a wide shard's archived generations lose their own records within minutes. It then has about a dozen records in the bucket at any age. A topic's timeline is packed to a third. **This stands**, but a volume's record still lists its topics, and every roll still writes those lists.
+**Verdict.** With a bucket, a shard merges by how many ledgers its records list, so a wide shard's archived generations lose their own records within minutes. It then has about a dozen records in the bucket at any age. Those lists, the topics' links and their timelines are packed in memory. **This stands**, but a volume's record still lists its topics, and every roll still writes those lists.
 
     cargo test -p ledger --lib a_wide_shard -- --nocapture
-    cargo test -p topics --lib timeline -- --nocapture
+    cargo test -p topics --lib entries:: -- --nocapture
 
 ## The problem
 
@@ -67,8 +67,26 @@ By calculation, that gives for 2 million topics and 183 days:
 
 **So the brokers' memory misses its aim by three times**, although it is 28 MB for each of 330 brokers, and no longer grows much after the first day.
 
+## Packing what stays in memory
+
+The planned next step was one volume for all history, with retention and the timeline resolved through its pages. We added up where the bytes were before building it, and most were padding. A link took 40 bytes for 15 of information, and a list's entry 23 for 7. So we packed them, and did not build that volume. It would change what is stored, and so the rebuild, the restore and the upgrade. Packing changes no stored byte and no answer.
+
+All three use one layout (`ledger/src/packed.rs`): rows of numbers, each column as its least value and a fixed number of bits, so that any row can be read alone. A chain's two newest links stay plain, since every publish touches them.
+
+| Bytes for a topic, after 183 days at 1.5 messages a second | Before | Now |
+|---|--:|--:|
+| Its entries in 23 records' lists | 530 | 160 |
+| Its 23 links | 920 | 416 |
+| Its timeline, if it is written by a timer; at random | 2,300 | 1,195; 1,377 |
+| **Two million topics, GB** | 7.5 | **3.5; 3.9** |
+
+These are the sizes of the structures in unit tests, without the allocator's rounding. The old timeline's is calculated from blocks of three. The 9 GB above rest on a real broker's slope of 92 bytes a record, of which this table explains 63, and **we did not repeat that run**. So the aim of 3 GB is still missed, by a fifth at least.
+
+A timeline's block now has 32 spans, and foretells a span's width from its entries. Rounding old times would save another third, but a seek goes by the exact latest publish time of each span, and that costs as many bits as the rounding saves.
+
 ## What is left
 
+- Each roll still writes the lists of the volumes, which is 0.3% of what the fleet writes.
 - Volumes end at 16,384 generations, so beyond four months a shard gains a record every few weeks.
 - A volume's objects expire together, so the bucket keeps up to a quarter more than the retention.
 - The timeline is now the largest part of a topic's history in memory. Its old spans could be paged, as IDs are.

@@ -1,7 +1,7 @@
 # One model of a storage node's health
 
 **Verdict.** A stream goes at the pace of its ack quorum. A seat that is far behind that quorum slows it only for a second after a whole quorum has had a queue, and never while it is silent.
-**This stands.** It replaces the rules of [false-verdicts.md](false-verdicts.md).
+**This stands.** It replaces the rules of [false-verdicts.md](false-verdicts.md). The half second after which a late node loses its seats [now grows where nodes often stall](brief-slowness.md).
 
     cargo test --profile soak -p sim --test late_rack --test overload --test sickness
     make drills DRILLS='silent-rack storage-crash-among-shards'
@@ -67,9 +67,25 @@ Pinging every node three times a second would be simpler, but grows with the squ
 
 - A late seat misses entries from 1.25 s on. `missed_copies_total` counts them, and `shards_with_holes` shows the open generations that lack a copy. The shard rolls 10 s after the seat has caught up, and repair then fills the holes.
 - If only one node is too slow for its load and no other can take its seats, that counts as a fault. Its entries have two copies until it catches up.
-- An overload can begin with up to 2.3 rolls for each shard, where it had up to 0.5. In 2 of 56 seeds a seat misses about ten entries in it. Those were not traced; one seed that was had a node that answered nothing for over 10 s.
+- An overload can begin with up to 2.3 rolls for each shard, where it had up to 0.5. In 2 of 56 seeds a seat misses some entries in it, [for the reason below](#the-overloads-that-fail).
 - A rack whose disks are all too slow is tried node by node, each for about half a second. No publish waits for that.
 - A rack's distance is the least round trip on the open connections. If a route becomes longer for good, the rack counts as slow until its links are opened again.
+
+## The overloads that fail
+
+`sim --overload --first 100 --seeds 56` fails six seeds at `9eec59d1`. None loses a confirmed message. They are of three kinds, and none is mended.
+
+| Seeds | What fails | What the replays show |
+|---|---|---|
+| 103, 120 | The cluster stores 0.77 and 0.73 of what its disks could carry. | In 120, and in 107 of an earlier commit, a lane left its busiest node within the first second, before it had seen a shortage. It moved to nodes that other lanes had filled, and the node that it had left stayed idle or nearly so. Placement counts seats and not load, so nothing brought it back. |
+| 106, 111 | There are 37 and 43 new generations, where 32 are allowed. | They were not replayed. Both store all that can be carried. |
+| 129, 155 | The seats miss 8 and 39 copies. | A node answers none of one lane's frames for 13 s, while it serves the others. After 10 s the lane takes it for stopped, and leaves it out. |
+
+At that earlier commit, seed 124 sent 1.13 times as many bytes for each entry, where 1.1 are allowed. It had no roll, and the likely cause is the headers of the smaller frames that a narrow window allows.
+
+With [the longer patience](brief-slowness.md), three of the 56 fail at `263bedad`, and none is of the first two kinds. In 110 and 155 the seats miss 3 and 13 copies, and 121 sends 1.11 times as many bytes for each entry. They were not replayed. The change shifts every seed, so six against three may be chance.
+
+The first kind needs a placement that goes by load during a shortage. The third needs a storage node that reads its lanes in turn when it is far behind.
 
 ## Real processes
 

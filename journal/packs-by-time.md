@@ -67,8 +67,16 @@ A shard learns that it has a feed at its next look, which comes within five seco
 
 **The aim of 100 MB/s for a lane is missed** wherever all came from the bucket, and the publishes' p99 passed 10 ms in some seconds. At 256 bytes that would be 2.6 µs for a message, and the broker was using more than one core, so the bucket is no longer what limits it. While a subscription had one read at a time, and backlogs had a cap, the first row was 8 MB/s.
 
+## Taking turns
+
+A subscription that is behind needs its row in the cache for as long as it reads that row. When more read at once than the cache has rows for, each loses its row between two reads. So a lane now admits only as many as half of its cache has two rows for (`topics/src/shared/feed_turns.rs`). A turn ends after eight times that size, after 4 s, or after half a second without a read, and the namespace with the fewest turns goes next. While the rows fit, nobody waits.
+
+We first meant to do this at the cache, which knows each row's true size. But a read that waits there already holds its part of [the background window](background-window.md), and would have blocked the reads whose turn it was. So it is done before the window, with a size that is reckoned from the record.
+
+`archive/feeds-take-turns` reads 800 MB in 16 shards through a cache of 16 MB. In one run each on a very busy machine, it fetched 1.26 bytes for each in 29,000 requests, and without turns 7.55 in 148,000. The simulator's seeds do not reach a wait, so unit tests and that case are all that check it.
+
 ## What is left
 
 - Generations that were uploaded before level 2, or in the first five seconds of a feed or of a new owner, keep the old layout.
-- The feeds of one broker need two rows each. Beyond that they fetch blocks again: by calculation, when the subscriptions that are behind, each at another place, together cover 5 MB/s of live traffic on a lane. Nothing makes them take turns.
+- Subscriptions that are at the same place take turns too, although they could share their rows.
 - The head is a quarter of what a vehicle fetches. Its runs could take a third of their bytes in a new format. A generation of 135 MiB costs that reader 6 ms of processor time, so a day takes 3 s.

@@ -109,6 +109,29 @@ The builds after `c27398b7` were optimised a little less than a release, and tho
 | `b8f194e0`, a debug build | `mixed`, 278822 | 36 | 84,438 | Clean |
 | `1a96068d`, a debug build | `mixed`, 144845 | 29 | 73,366 | Clean. It came after the last change to the product. |
 
+### Runs with Kafka's clients, gateways and racks
+
+From here on every scenario but `upgrade` records librdkafka too. All of these ran `1ecf8a5c`, with two to nine times as many runnable threads as cores, so they say little about stalls. No run lost a message or stored one twice. The counts leave out Kafka's records, which were 10,000 to 25,000 in each run.
+
+| Build | Scenario and seed | Faults | Acknowledged | Outcome |
+|---|---|--:|--:|---|
+| Debug | `gateway`, 40833 | 21 | 47,098 | **D101 broke.** Two consumers of Go's, which wait for each ack's receipt, were still working through their feed at the end. A last consumer got the rest. The new checks also failed, by two mistakes of their own: they took the last readers' end marks for records, and read a topic before it was created. |
+| Release | `gateway`, 571007 | 29 | 80,803 | **Java's last reader missed its 40 s.** Its process needed 35 s for its first attach, while librdkafka read everything through the same gateways within 14 s. That was probably the machine, but it was not shown. All else held. A first try ended without a verdict, at a rule of the check's firewall. |
+| Release | `kill-rack`, `last-copy-pauses`, `empty-disk` and `reboot-gateway`, 841558 | 6 | 43,510 | Clean, with `--answers-only`. A first try could not start, because of the plus in its folder's name. |
+| Release | `rebuild`, 110506 | 4 | 25,927 | Clean, with `--answers-only` |
+| Debug | `moves`, 623344 | 25 | 52,471 | **D209 and D212 broke: [a group stalled for good](#what-groups-hold-and-meet) at a broker's stop.** Another was once told that its feed is unknown, just as a paused broker woke without etcd, and then went on. That was not traced. The end marks were misjudged here too. Go's subscribes hung, with their excuse. |
+| Debug | `moves`, 627455 | | | **D101 broke**, because three subscribes of Go's hung. They had failed on the client's own timeout of a second, before the first fault, and the excuse demands a fault. A last consumer got everything. The judge did not finish, so the checks from `rust-client` on have no verdict. |
+
+In both runs of `moves`, [Go's stacks show the known deadlock](bugs/go-subscribe-never-returned.md).
+
+In the self-test's own run, one of Java's consumers [went deaf](bugs/java-hid-its-epoch.md) for 100 s after a nack during its subscribe. The broker's remedy takes two minutes, which is longer than the check waits, and there is no excuse for it.
+
+### The self-test on a starved record
+
+It had passed only 230 of 235 on such a record. Two doctors planted a stall before the probe's first receipt, and now begin at that receipt. Three erased the excuses of the record's own findings. A finding that the record had before a doctor ran now counts neither for it nor against it, which also means that it can no longer pass for a planted fault.
+
+That record was not kept, so the change was tried on a new one, which passed 250 of 258. Seven doctors had found nothing to spoil, because Go's consumer of a feed had got nothing. They now plant a consumer of their own, and those seven then passed on the same record. `start_rusts_reader_again` still fails there, since the repeat that it plants gets the excuse of a broken connection. All 23 trials of Kafka's checks passed.
+
 ### Attempts on single fixes
 
 Each was a separate program with stock clients against three racks, written without the fix's tests. Where a build without the fix was tried too, that shows that the attempt can fail.
@@ -192,10 +215,203 @@ In the main attempt, Java 4.4 and librdkafka wrote seven partitions beside Pulsa
 
 | Attempt | Outcome |
 |---|---|
-| A group's topic was deleted and made again, and etcd was rebuilt. | **The group was told its old offset, and skipped seven records.** `f9b6de5f` mends that. If the new topic is still empty at the rebuild, the old offset is still told, but lies before all its records. |
+| A group's topic was deleted and made again, and etcd was rebuilt. | **The group was told its old offset, and skipped seven records.** `f9b6de5f` mends that. If the new topic is still empty at the rebuild, the old offset was still told, though it lay before all its records. [That has been mended since](bugs/a-later-era-revived-a-groups-offset.md). |
 | The same consumer committed in the new topic, and the broker died at once. | **The confirmed commit was lost**, after each of four kinds of deletion. At `1a96068d` all four held. |
 | Producers idled until they were forgotten, or ran on through a restore. | **[Java's stalled, and librdkafka's died](bugs/a-forgotten-kafka-producer-cannot-go-on.md).** franz-go went on after the restore, and lost nothing. |
 | A site of 64 shards with a trickle, entries of up to 1.5 MB, a feed and Kafka's commits was destroyed in mid-traffic and restored from a directory, seven times in three runs. 18 of their 55 faults killed the keeper alone. | All that was confirmed before each point came back, and the feed equalled its sources. No ID or offset named two messages. The last run was at `b8f194e0`. |
 | A namespace of 700 topics, with live producers and sometimes a feed, was deleted 33 times while brokers or etcd failed. Its names were used again each time. | The topics went all or none, nothing old returned, and nothing new was lost. The second run failed twice, since topics that were still listed proved empty. The script had not allowed for a decided deletion that ends late. With its seed, and a check that tells the old topic from a new one, it held. |
 
-Not tried with Kafka's clients: TLS, tokens, gateways, cut links, bad disks, an accepted loss, transactions, compaction, a time to live, and franz-go under faults other than the restore.
+That tester did not try these with Kafka's clients: TLS, tokens, gateways, cut links, bad disks, an accepted loss, transactions, compaction, a time to live, and franz-go under faults other than the restore.
+
+### What groups hold and meet
+
+A fifth tester tried what that list leaves out, at `1ecf8a5c`. The first four rows are now cases of the family `kafka`, and so is the one on chunks. All four faults have been mended since.
+
+| Attempt | Outcome |
+|---|---|
+| A group committed the offset 0 in a partition that no client had read or written. The namespace retained nothing. | **All 12 later records were deleted unread.** The commit made no subscription. After a fetch or a question for the partition's ends, it did. |
+| A member was assigned two partitions, had a record in one, and committed. | **All 12 later records of the other were deleted unread.** Clients commit only where they have read. |
+| A record passed its time to live, and was counted as expired for the group. | **The group still got it**, and a subscription of Pulsar's did not. |
+| Eight groups' coordinators moved between the assignment and the question for the offsets. | **Four groups got nothing in the 70 s that they were watched.** librdkafka does not repeat that question after `NOT_COORDINATOR`, and no rebalance comes to its aid. The promise check found this first, at a broker's clean stop. |
+| A group committed between two chunks of a message. A group's topic grew. A group read a feed. Nothing was retained. | Each held what it had not read. |
+| Equal batches were sent twice, with and without idempotence and Pulsar's deduplication. | All were stored. |
+| Records had times of yesterday, of the next hour, and out of order. | 120 questions for an offset by time were answered rightly, also after a takeover, and so was a seek of Pulsar's. |
+| Batches with mixed keys and null values were compacted three times. | Each view was exact. |
+| etcd was dead for 45 s under one broker, or one of three brokers was cut off from etcd or from all nodes for 55 s. | Groups on a topic, on partitions and on a feed went on without an error. |
+| Records for a device had keys and headers that MQTT does not allow. | The device got each one and stayed connected. |
+
+### Migrations, regions and six keepers
+
+A sixth tester, who wrote none of the code, took these promises from the new pages. They are D215 to D220 in the check's list. The machine had three to seven times as many runnable threads as cores, so only long stalls mean anything. The programs are not in the repository.
+
+**Migrations** ran debug builds from between `acba53b6` and `d5eb3004`, with Apache Pulsar 4.2.4.
+
+| Attempt | Outcome |
+|---|---|
+| Applications ran during `copy --follow`, with no retention, deduplication and short ledgers. They sent batches by key and chunks, left a tenth of their messages unacked, and billed in Java's transactions. The copier was killed four times in each move, and so were Ledgerline's nodes while it was the target. The billing worker was killed before each finish. | Three moves between Pulsar and Ledgerline held, with 31,900 messages, and so did three between two of ours, with 33,546. Nothing was missed, came again after its ack, or was billed twice. |
+| The same with TLS and tokens, without transactions and with one broker | Two moves held. |
+| A topic was drained and deleted on the source, after a copy or between two moves. | **Its acked messages came again on the target**, and `finish` said nothing. |
+| A topic's time to live was lifted on the source after a copy. | **It stayed in force on the target, and both unacked messages expired.** A lifted deduplication stayed too, and a retention that was set late was not carried. |
+| A permission was revoked between two moves. | **It was back after the second.** |
+| A group of Kafka's read the namespace. | **`plan` found nothing in the way, and `finish` failed**, when the applications had stopped. |
+| Names with spaces, slashes, percent signs and umlauts. A named producer under a topic's deduplication, through four moves. A seek after the copy. | Held |
+
+The four faults have been mended since, and each has a case in the family `migration`.
+
+**Regions** ran a debug build from just before `7e4b1039`. Java's and Go's transactions, a feed, six devices, librdkafka's producer and group, and Python's producers ran together.
+
+| Attempt | Outcome |
+|---|---|
+| Three regions with nine storage nodes met seven faults: home was cut off twice, killed and paused, another region was cut off, the third was killed, and a line was cut. Home was dead for the last reading. | Held, with 29,382 of Kafka's records, 55,866 messages in the feed and 56,363 invoices. |
+| Two regions. Brokers and a far node were killed, the long line was cut, and a zone died. Home was then cut off, and came back after the promotion. | Held. 0.4 s were lost, where the brokers had exported 1.4 s. The old home served nobody. |
+| The same with tiny generations, a namespace without retention, an emptied far disk, an outage of the bucket and a killed broker. The promotion was killed five times. | Held. But no far point was written in the last 26 s, and the brokers exported an age of 31 s. The cause was not traced. The killed tries used four of the 240 skips of IDs. |
+| The page's own commands, with TLS and tokens, through a promotion and the hand-over back home | All seven messages came back. If a standby on one machine has nodes that were started by hand, the command promotes it and then fails to start them. The page now says to start none. |
+| Home fell silent, and librdkafka ran in the second region. This was a release build of `87f651cd`. | **It stalled for 60 to 64 s, with or without the proxy, where the page promised 3 s.** The first takeover took 1 s. With `socket.timeout.ms=3000` it stalled for 4 to 5 s. The page now says so. |
+
+**Rebuilds** ran that debug build, with three racks of four storage nodes. The keepers of the catalogue were killed, paused and emptied while topics, limits and schemas changed. etcd was then lost with one keeper, and later with a whole rack. All 3,316 confirmed changes and 65,519 messages came back.
+
+| Build | Scenario and seed | Faults | Acknowledged | Outcome, with `--answers-only` |
+|---|---|--:|--:|---|
+| That debug build | `mixed`, 940315 | 28 | 72,795 | Nothing was lost. **D24 broke:** Java's subscribe to a partitioned topic was refused four times while its broker lacked etcd. That fits an exception in the promises, which the check does not excuse there. The last reader missed its time, because its process made its first call only after that. |
+| `87f651cd` | `gateway`, 657268 | 26 | 58,767 | Nothing was lost. **D24 broke: [a consumer of Go's was refused for its own dead attach](bugs/an-unasked-rival-counted-as-alive.md).** D101 and B12 broke, since three of Go's consumers, which wait for each ack's receipt, were still working at the end. Java's last reader missed its time, while librdkafka read everything within 22 s. |
+
+#### After the last fixes
+
+These ran a debug build of `88444210`.
+
+| Attempt | Outcome |
+|---|---|
+| 120 random queues of dead, closing and live attaches met one subscription or one producer's name. | In each, exactly one live attach won, and no live holder was replaced. At `87f651cd`, 33 of them went wrong. |
+| The migration's four faults | All are mended between two of our clusters, and the first three were tried with Pulsar too. |
+| 70 deletions of Kafka's records at random offsets, beside a group, a subscription and a feed, through kills and a rebuild | Nothing went that was held or lay beyond the offset, and nothing deleted came back. |
+| The two rebuilds with six keepers, under another seed | All 1,411 confirmed changes and 33,046 messages came back. This seed emptied no disk. |
+| `mixed`, 22000, with `--answers-only`: 25 faults and 42,124 acknowledged messages | Nothing was lost or stored twice. **B3, B7, B10, D3, D133 and D212 broke**, for the two reasons below. |
+
+**Six sends of one Go producer were each told the ID of the send before.** That producer gives every message the sequence ID 7, which promise 6 warns against. The wire shows that two messages had right receipts on a connection that then closed, and the same receipts again for their resends. The client completed the first only after it had attached again, presumably by the old connection's receipt, and so took each later receipt for the next message. It logged two receipts that it had no send for. The server's answers were right, but the check has no excuse for this, and no case shows it yet.
+
+**A group on librdkafka was told that two existing topics are unknown.** That came one second after a broker had woken from a pause while etcd had no quorum. The fifth tester saw the same once. The group recovered. We have since traced it to [the client, which renames a retriable error](bugs/librdkafka-took-doubt-for-an-unknown-topic.md).
+
+#### The replaced assertions
+
+| Test | Verdict |
+|---|---|
+| `an_offset_is_not_told_while_its_topics_owner_cannot_vouch_for_it` | As strict. No offset may be told, and the old answer is now its planted bug. |
+| The load of the drill of shared nodes | As strict. Its assertions and seeds are the same, and so are the light load's bytes. The heavy load has three eighths fewer bytes, and must still spread. It no longer tries a load that pauses. |
+| The self-test's `subject_of` | As strict for a planted fault. It overlooks only a changed excuse of a finding that the record had before. |
+| The self-test's cold starts, and its planted consumer of Go's | As strict. Only their starting points have changed. |
+| The short-memory seeds, Java's move, the shut door, the batches of lists and the timeline's packing | As strict or stricter, for the behaviour that each commit means to change. |
+| The drills of regions, with four threads for the load and larger messages | As strict. The limits are the same, and the promotions' load is heavier. |
+| The least number of promoted clusters in `a_far_point_is_whole_without_the_other_racks` | **Weaker.** It fell from 10 to 5 before the test was merged. All 40 seeds must still be free of violations, but half as many need reach a promotion. Ten in 80 seeds would be as strict. |
+
+### Before release 0.2.0
+
+A seventh tester, who wrote none of the product, ran debug builds with `--answers-only`. The machine had two to five times as many runnable threads as cores. No run lost a message or stored one twice.
+
+| Build | Scenario and seed | Faults | Acknowledged | Outcome |
+|---|---|--:|--:|---|
+| `b6d4eb17` | `gateway`, 657268 | 26 | 79,887 | **B12, D25, D36, D101, D202 and D213 broke**, for the three reasons below. The refusal that this seed had found before did not come again. |
+| `b6d4eb17` | `bucket`, 359826 | 6 | 55,043 | Clean |
+| `b6d4eb17` | `upgrade` from release 0.1.0, 95141 | 61 | 164,962 | Clean. Go's subscribe to a feed hung, which is its listed fault, and a last consumer got the rest. |
+| Just before `7fbe4d3f` | `mixed`, 885544 | 33 | 70,056 | Clean. Groups were told six times that a topic is unknown, and each time librdkafka had logged a retriable answer. |
+| Just before `c26375c7`, with the PROXY protocol | `gateway`, 625274 | 32 | 90,739 | **D25, D101, D202 and D213 broke**, much as in the first run. One of Go's consumers of a feed was still working at the end, and last consumers got the 7,827 messages that it had left. Two streams of pulsar-rs ended while a gateway was cut off, 4 s after two brokers had returned. |
+
+These three findings of the first `gateway` stay without an excuse, and the check was not changed for them.
+
+- Two of Go's consumers wait for each ack's receipt, which took 7 ms at the median, and the seed puts them on a topic that is faster than that. They were still taking 130 messages a second when their 100 s ended. Last consumers got all that they had left, which was 7,762 messages for the feed.
+- Six of pulsar-rs's consumers and readers ended their streams 30 s after a lookup that got no answer. They had sent it while a rack was paused, 0.4 s before a gateway was rebooted. That is the client's listed fault, but its excuse demands a fault in the last 2 s. Under TLS the record cannot show where the lookup was lost.
+- A reader of pulsar-rs had read 1,844 messages in 2.4 s when a rack was paused, and then got the last 1,017 or so again. The excuse allows 1,000, which is its queue.
+
+Two excuses are new. One is for [Go's receipt from a closed connection](bugs/go-took-a-closed-connections-receipt.md), and judged again with it, the record of `mixed` 22000 has only librdkafka's finding left. The other is for [that finding](bugs/librdkafka-took-doubt-for-an-unknown-topic.md), and needs lines of librdkafka's log that older records lack. The self-test passed 264 of 265 with the first. The one failure was an excuse whose page had been reworded. Only its own doctors and four others were run for the second.
+
+| Attempt | Outcome |
+|---|---|
+| The scripts of the wrong answers that a survey of release 0.1.0 had found, at `b6d4eb17` | All 8 hold, also without their triggers, and so do three variants. |
+| The 98 scripts of the bugs of `451d1bec`, at `b6d4eb17` | 90 hold, and two show clients' faults. One cannot set up since a transaction's mixed batches are refused, and holds without batching. **Five were not run**, because they need a build of `dafac1f`. |
+| Three regions met seven faults under transactions, a feed, devices and Kafka's clients. | Held, with 53,558 of Kafka's records and 109,864 invoices. At the second cut of home, librdkafka stalled until the line was back. |
+| Two regions met seven faults under that load, and then a promotion, twice. | Held, and 0.73 s and 0.54 s were lost. In the first run that was 0.12 s more than the exported age, but the script had read its clock only after it had asked every broker. The second read it before each question, and the age was true. Far points paused for over 26 s after a zone's death in the first run. |
+| 42 typed producers on old, deleted and uploaded-to topics raced a feed's declaration, 12 times, under kills and pauses. | All 4,835 messages were read rightly. The script was not run on a build with the bug. |
+| Two of three storage nodes were forgotten, and changes were made. New nodes joined, and the old disk was lost with etcd. | The changes were answered with 503 while the node was alone, and everything came back. |
+| librdkafka used 300 plain topics, and names that were deleted, remade or new, while etcd was paused. | No key was split over partitions. A producer that also named topics in doubt had no receipt on 25 of its plain ones for 20 s, where `b6d4eb17` had none such. |
+| An owner was cut off from all but the bucket, and a pack of its successor's was damaged. | A restore refused, before the fix too, since it reads all of so small an archive. So this shows nothing about the scrub's date. |
+| A listed proxy sent 17 odd headers of the PROXY protocol, and 3,000 spoiled ones. | Each of the 17 was served or closed, and the broker went on serving. |
+| A partitioned topic was truncated six times under publishes. Three times all brokers were killed straight after. | No earlier message came, and no later one was lost. |
+
+One of these attempts could not set up, which showed a rare fault of the cases in `backup/damage.py`. They look for a message's text in a pack, and compression had taken its first letter into a match. They now look for the rest of it.
+
+| Changed test | Verdict |
+|---|---|
+| The owner's `large_tails.rs` and `writing.rs`, the simulator's `budgets.rs`, and `early_sends.rs` | As strict. |
+| `unprocessed.rs` | As strict. One expected failure became an exact assertion of a term that the promises state. |
+| The late rack's drill ends a thin disk's writes when it declares the disk well. | As strict for what it states. |
+| The simulator lets a promotion refuse after a far disk has gone bad. | Too wide at first, since any bad far disk excused any missing entry. It now excuses only an entry that this disk had synced. |
+| `a_topic_is_unknown_only_if_the_catalogue_says_so` | As strict. Its old line asserted the bug. |
+| A connection whose key is retired is asked for a token, and closed after 3 s. | Exact for the new term. That term is weaker by those 3 s than closing at once, on purpose. |
+
+### Release builds of 0.2.0
+
+An eighth tester, who wrote none of the product, added D221 to D228 to the list, and ran each scenario below once with `--answers-only`. The machine had two to thirteen times as many runnable threads as cores.
+**No run lost a message or stored one twice, but most failed the check.** Two findings are the server's or probably so, and one more is not traced. No failed run was repeated, but for the seed 657268, which had failed on a debug build.
+
+| Build | Scenario and seed | Faults | Acknowledged | Outcome |
+|---|---|--:|--:|---|
+| `0d50867c` | `mixed`, 235278 | 22 | 46,201 | **D101, D209 and D212 broke.** A synchronous commit of librdkafka's never returned, through later deaths of every broker. That is not traced, and is a known issue. Go's consumers of a feed with 1,024 partitions took three minutes to attach again. |
+| `0d50867c` | `gateway`, 554458 | 27 | 41,482 | **D24 broke.** Go did not repeat a first lookup that was told to try again, and closed its partitions when it could not subscribe to a new one. |
+| `0d50867c` | `gateway`, 657268 | 24 | 38,670 | **B12, D25, D36, D202 and D213 broke.** Three messages of a new partition reached only the last consumer. A consumer of Java's had been closed as that partition was added, which fits [its listed fault](bugs/a-closed-consumer-stayed-active.md). A stream of pulsar-rs ended just outside its excuse. |
+| `0d50867c` | `storage`, 19334 | 11 | 66,737 | **D17, D101, D206 and D208 broke.** Go's `HasNext` timed out on a right answer that was sent after 4.86 s, and its excuse begins at 4.9. Its subscribes to feeds failed on some partitions before any fault, and never returned. The other two were the check's errors, as below. |
+| `0d50867c` | `storm`, 234294 | 122 | 84,828 | **D101 broke.** A consumer of Go's that waits for each ack's receipt was still taking 270 messages a second at the end. |
+| `0d50867c` | `etcd`, 13134 | 12 | 81,553 | **D101 broke** in the same way. |
+| `0d50867c` | `disks`, 362575 | 15 | 90,923 | **B12, D17, D36 and D101 broke**, for Go's clients alone. Their process had 3,072 partitions of feeds to attach again, at a load of up to 400. |
+| `0d50867c` | `brokers`, 381937 | 14 | 59,551 | Clean |
+| `0d50867c` | `tls`, 825919 | 17 | 46,862 | **D101 and D212 broke.** Go's first subscribes to feeds of 1,024 partitions never returned. librdkafka called a login that timed out in its own queue a failed authentication, and went on. |
+| `5ff6bd28` | `mixed`, 734075 | 28 | 65,925 | Clean |
+| `5ff6bd28` | `upgrade` from release 0.1.0, 819442 | 65 | 142,930 | Clean |
+| `5ff6bd28` | `gateway`, 187800 | 26 | 52,402 | **D24 broke, [probably by the server's fault](#a-reader-that-was-in-its-own-way).** |
+| `5ff6bd28` | `jitter`, 818309 | 140 | 65,872 | **D101 broke.** Two of Go's subscribes to a feed never returned, and only one met its excuse. |
+| `5ff6bd28` | `wide`, 12142 | 15 | 62,126 | **D39 broke, by the server's fault.** Eight storage nodes never said that they had caught up. That needs no fault: in a new idle cluster it was so for 27 of 40 nodes and for 2 of 12, and under release 0.1.0 for none of 40. With [its fix](bugs/a-new-node-never-caught-up.md), all 40 and all 12 caught up. The scenario was not run again. |
+| `a981f40c`, a debug build | `mixed`, 393003 | 31 | 71,742 | Clean |
+| `a981f40c`, a debug build | `bucket`, 839836 | 9 | 73,747 | Clean |
+| A debug build with the fix of `c59e4172` | `mixed`, 725887, with only 30 s of faults | 6 | 39,528 | Clean |
+
+Wherever a subscription of a feed had not caught up, last consumers got what it had left. `jitter` and `wide` are new, and aim at [a lane's patience](brief-slowness.md) and [its circle](a-lanes-circle.md). Neither found a fault in those.
+`rebuild`, `moves`, `clocks`, `starved`, `proxy`, the two `known` scenarios, the whole self-test and the clients' own suites **were not run**, for want of time on the machine.
+
+So `gateway` fails on release builds too, and for another reason each time. Under TLS the tap reads no command, so the excuses that need the wire cannot be granted. In all three runs Java's process had no receipt for its first 45 s or more, while Go's and Python's did. We take that for a starved start.
+
+The check did not know two terms of [Kafka's page](../docs/develop/kafka.md). A resend from before five later batches is told no offset, and entries from before the first use by Kafka's clients leave a gap. It now allows each under its condition, and another developer approved that.
+It is still wider than the page in two ways. It counts five later records and a fault, since the record shows no batches. It also takes Kafka's first record for the first use, although a consumer may have come earlier. The topic with the gap had been created by Kafka's admin client.
+
+The seventh tester's two excuses, and the shorter text that `backup/damage.py` looks for, were reviewed and are as narrow as their evidence.
+
+#### A reader that was in its own way
+
+In `gateway` 187800, a gateway was cut off for 9 s. A reader of Go's lost its connection in the middle of a subscribe. Four seconds later it was asked to say once more where it was to go on, and a second after that it was told `ConsumerBusy`, and closed for good.
+Its subscription has a random name, so the rival can only have been an attach of its own. [A bug with that symptom](bugs/an-unasked-rival-counted-as-alive.md) had been mended before this build. The run had TLS, so the order of the attaches is not known.
+
+#### The package and the demonstration
+
+The Debian package of `5ff6bd28` was installed with `dpkg` into a private copy of the system's folders. As the package's own user, and with no etcd on the path, it carried 30,000 messages a second through a broker's kill. All 958,060 were read back, the worst stall was 1.1 s, and `cluster verify` passed. The systemd units were not run.
+`scripts/demo` passed with the same binary, with 658,219 messages and a worst stall of 0.55 s.
+
+#### Thirty minutes with rolls, deletion and a bucket
+
+**Storage nodes do not leak at a rate that thirty minutes can show, but the broker that writes the restore points may.** `5ff6bd28` carried 10,000 messages a second on 1,000 topics, with three subscriptions each. That is far below 70% of its highest rate.
+The cluster had three nodes of each kind and 64 shards. It rolled at 2 MB, kept messages for 60 s, and had a `file://` bucket with `bucket_seconds=30` and `bucket_keep_seconds=120`. In the first 20 minutes, 3,128 typed topics were made and deleted.
+All 18,047,494 messages were verified, and the bucket stayed at about 750 MB.
+
+| Anonymous memory in MiB, at minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|--:|--:|--:|--:|--:|--:|
+| A storage node with the default `memory_bytes` | 244 | 231 | 242 | 218 | 223 | 218 |
+| Another | 238 | 225 | 237 | 211 | 216 | 210 |
+| A storage node with `memory_bytes` of 200 MiB | 112 | 113 | 116 | 116 | 116 | 118 |
+| The broker that writes the restore points | 150 | 154 | 157 | 178 | 192 | 202 |
+| The second broker | 152 | 156 | 154 | 156 | 156 | 156 |
+| The third | 146 | 150 | 150 | 150 | 150 | 150 |
+| A member of etcd | 52 | 53 | 55 | 55 | 59 | 61 |
+
+Resident memory is about 28 MiB more for a storage node, and 45 for a broker. A default storage node swings by 30 MiB from one minute to the next, which is more than the earlier soak's growth. The small one crept up by 6 MiB, so a slower leak is not ruled out.
+The first broker's growth is not traced. Its shards and clients stayed the same, and it went on after the last topic was deleted.
+
+The machine was too loud for the gate, which was missed. The median second's publish p99 was 3.4 s, 16 s and 0.45 s in the first three minutes, when a topic stalled for 31 s at a load of about 300. In the other minutes it was 7 to 74 ms.
+
+An earlier soak of `0d50867c` at 30,000 a second was starved into an overload after 17 minutes, and was stopped without a verdict. Until then the default storage nodes stayed near 230 MiB, the small one rose from 115 to 131, and the first broker rose from 223 to 309.
+It also showed that two brokers can write points for a moment at a cluster's start. The loser's point then stops all deletion in the bucket, for up to six hours. We removed that point by hand.

@@ -69,8 +69,41 @@ What each change gains alone was mostly counted, and not timed:
 
 **Without the cap, a backlog from a real disk breaks the gate** in five runs of six, where 0.1.0 broke it in one. So the window does not yet protect publishes there. We did not separate that from [the slower syncs of kept segments](written-once.md#what-it-costs), which these publishes also meet. The p99 of seconds at half the rate is not traced either. It may be the overload's remainder, since both builds have it.
 
+### Why publishes suffered
+
+A trial build printed each tick of the window, beside the brokers' and the journals' histograms and the clients' collections of garbage. It ran the same backlogs on an idle EPYC. Each cell has MB/s and the publishes' p99 in ms, for each run.
+
+| | One topic | 100 partitions |
+|---|---|---|
+| No backlog is read | 3.5 | 4.4 |
+| As it was | 352, 5.6; 301, 9.0 | 637, 5.8; 861, **10.4** |
+| ...with another collector in the clients | 229, 9.4; 224, **18.2** | 491, **22.2**; 520, 5.8 |
+| ...with the data in memory, on a disturbed host | 296, **11.5**; 409, **16.8** | 902, 7.6; 971, 7.3 |
+| A turn delivers 1 MB of what was read ahead | 400, 9.4; 446, 5.3 | |
+| **A turn delivers 250 KB** | 420, 5.4; 387, 6.1 | |
+| ...and any tick with slow publishes counts as harm | 399, 5.6; 426, 5.3 | 514, 6.1; 234, **132** |
+
+Two causes were found, and neither was the disk.
+
+- **A stall was taken for the usual time.** In the three runs from disk that broke the gate, the slowest of the window's usual ticks took 272, 18 and 12 ms, where the others had 1 to 3. Publishes had stalled just before the backlog was read, or in a free tick. Nothing then looked like harm, and the window grew to as much as 29 MB. One tick in twenty measures afresh, so that lasted five seconds. Now a tick that is twice as quick as a quarter of the usual ones refutes them. In the window's model that keeps p99 within 5 ms after a stall.
+- **Reads ahead were delivered in bursts.** They have left the window, and Java grants 5,000 permits at a time, so one turn could send 5 MB. A publish waits for two or three turns. Now a turn hands over 250 KB while there are publishes. That also raised the rate by a quarter, because the window was less often blamed.
+
+The last row is `1f9ad49f`. It is not kept, since a disk that is slow by itself then starves the backlog. Its one bad run had a sync of 0.1 s.
+
+With both mended, on another idle EPYC. Three clusters each read two backlogs, and the last read its first alone.
+
+| MB/s and p99 in ms | A cluster's first backlog | Its second | Alone | Aim |
+|---|---|---|--:|---|
+| One topic | 240, 7.4; 404, 5.6 | 403, 6.4; 450, 5.2; 491, 5.9 | 535 | 500, 10 |
+| 100 partitions | 632, 6.2; 677, 6.4 | 260, **14.6**; 314, **19.0**; 524, 8.7 | 983 | 1,200, 10 |
+
+So one topic keeps the gate in five runs of five, and **100 partitions still miss it in two of five**. Both aims for the rate are missed, and that disk gives under 1,200 MB/s even alone. In the two misses the window had yielded, and the journals' p99 was twice as long as otherwise. They were a cluster's second backlog, as were three of the four misses from disk above. We suspect that the first backlog is then being deleted, on a file system that discards what is freed. No run has tested that.
+
 ## Wrong guesses
 
+- "The syncs of kept segments are to blame." These publishes are batches of 4 KB, so the journal is back on its ring within a second, and without a backlog their p99 is 4 ms. The files of expired chunks are therefore still not reused.
+- "The clients' collector pauses." It took at most 9 ms in a run.
+- "Any slow tick among the usual ones can be refuted." On a noisy disk that left the backlog two fifths of its link. To cap them all at twice a quick tick still cost over half, and let p99 reach 9 ms after a stall.
 - "Noise on the disk will stall the window." In the model it did not. It hid the harm instead, so that the window overshot the link. What did stall it was found only by printing each tick of a real broker: one slow tick, and then seconds of slow growth beside publishes that took 0.4 ms.
 - "The window can tell a full link by how full it is itself." A tick's fullest moment varies too much. With a threshold of a tenth the rate fell to 21 MB/s, and with a fifth nothing changed.
 - "Reads ahead can use whatever budget is free." With a small budget they then passed another subscription's read that had waited, and starved it. An older test caught that.

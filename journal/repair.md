@@ -145,6 +145,30 @@ Repair lasts as long as its busiest source needs, and a shuffle makes some node 
 
 So 3 TB would in fact have taken 47 minutes, and now take the 29 that the receiving rack allows. We had guessed 430 s for ten hours, and it is 648. A cluster without racks, or with one that is much larger than the others, still shuffles, since a node's neighbours there are in its own rack.
 
+## Sources are read in the order of their disks
+
+On 84 nodes a killed node was repaired at 1.0 MB/s for each survivor. The targets were idle, and each source gave only 15 to 68 MB/s. A pull asked for one ledger after another. But a node sorts only each 32 MB that it takes, and with 15,000 busy topics that leaves runs of 2 KB. So a source made a transfer, and opened a file, for every 2 KB. **The roofline** is the disk's sequential rate, since a generation's runs lie side by side in each chunk.
+
+| Option | Verdict |
+|---|---|
+| Let the kernel read ahead. | Not built. The next ledger's run is near, but is wanted only after a visit to every other chunk. That takes over 100 MB of cache for each pull. |
+| Ask for the same fraction of every ledger at once. | Not built. Topics are not steady, so the runs of one fraction lie in many chunks. |
+| **A *scan*: the source sends the generation in its own order.** | Chosen, at level 2, for a pull that lacks three quarters of its generation. |
+
+A place on one source's disk means nothing to another. So one source is scanned from the start and another from the end, until they meet, and a slow one only does less. The target keeps what it lacks, and asks by name for whatever is left, such as entries that were still in a source's memory. As before, only the survey afterwards says what it has (`storage-engine/src/reconciler/scans.rs`).
+
+Twelve nodes in three racks shared one disk of an idle EPYC, beside 80 MB/s of publishes to 60,000 topics. A node with 690 MB was killed and forgotten, so that three could receive. Each row is one run.
+
+| | Copying took, s | Its best second, MB/s | Publish p99 of each second, ms, after 4 |
+|---|--:|--:|---|
+| By name | 17 | 76 | 16 to 32 for eight seconds, and then 5 |
+| **By scans** | 9 | 175 | 13 to 78 for nine seconds |
+| By scans, with a limit of 256 MiB/s | 4 | 333 | 7 to 12 |
+
+So the sources are no longer the limit. But **the p99 misses 1.5 times quiet in all three**. In the first two, copying was slowest while the p99 was high, so that may be the rolls after the node's death. It was not traced. In the third, publishes took seconds from about ten seconds after the repair's end, on a disturbed host, which was not traced either. `cluster verify` did not end in the time allowed, so only the simulator and the tests vouch for the copies.
+
+Young data still has only the nodes that hold it as sources, which are eight where [lanes share nodes](syncs-by-load.md). Three racks still cap a repair at 22 MB/s for each survivor. A resting node has no publishes to protect, and could be allowed more than the limit, but that is not built. Nothing limits what a source's link gives to scans.
+
 ## A zone that returns empty
 
 At full size a returned zone's nodes took 6 MB/s each. One machine showed the same, 7.8, while the nodes were starved of CPU. With cores of their own, the four empty nodes of a cluster of twelve took 853 MB in under 6 s, which is 36 MB/s each, in one run. Each ran at its limit while it had work. Two had little to do for the first 2 s, while etcd spent up to 2.7 cores on the plans for 2,000 small generations.

@@ -20,7 +20,7 @@ Only the last was built.
 
 A number never changes its meaning, so a mirror that is behind can only lack a version. Three things could break that.
 
-- **A mixture of two moments.** The first plan had one watch for the schemas and one for the feeds. If the second is ahead, a topic's own version 0 is missing and its feed's version 0 is given instead. So one watch covers the whole range of keys from the feeds to the schemas, and the first copy is read as of one revision. That range also has the brokers' loads, which are dropped. A watch on the whole store would have sent every new topic to every broker.
+- **A mixture of two moments.** The first plan had one watch for the schemas and one for the feeds. If the second is ahead, a topic's own version 0 is missing and its feed's version 0 is given instead. So one watch covers the whole range of keys from the feeds to the schemas, and the first copy is read as of one revision. That range also had the disks' marks, [which was a square](joins-and-polls.md#1000-nodes), so from level 2 on the watch covers only the schemas, and each write of a feed is repeated there. A watch on the whole store would have sent every new topic to every broker.
 - **A version that a restore undoes.** Its number is then used again. So a mirror tells only what the storage nodes have saved. No message names anything else. At first it went by the present count of copies, and the simulator showed that this falls when a node of a new rack joins. It now goes by the highest count that it has seen.
 - **A damaged record.** It is kept as damaged, since a missing index means that a source has only its feed's versions.
 

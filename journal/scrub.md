@@ -30,6 +30,7 @@ Only the chosen ones were built.
 ## No command claims more than was read
 
 - A round's date is that of its *beginning*. A generation that leaves the disks later is read back before it does.
+- That beginning is when its owner sent a barrier that passed, since [a deposed owner](bugs/a-deposed-owner-vouched-for-the-archive.md) does not know what has left the disks.
 - A round that ended after a restore point does not count for that point, since it may have passed over what expired in between. So two rounds are kept.
 - A restored or rebuilt cluster has no date until its own first round has ended.
 - Where a scrub has stopped, the command reads that generation again, and refuses if it is still damaged.
@@ -47,7 +48,20 @@ A real cluster of eight shards filled a store in memory that takes 30 ms for eac
 | A restore | 977; 2.7 | 2,136; 6.8 | 2,141; 12.4 |
 | A hand-over | 784; 2.1 | 2,134; 6.8 | 2,138; 10.1 |
 
-What remains grows with the shards and their topics, and not with the history. One of the fleet's heads took 20 ms of processor time to check, and 8 ms once its runs were handled by the ledger and not one by one. So its 8,192 recent generations should take 70 s. A restore then still writes 0.4 GB of records and the catalogue to etcd. **We did not run a restore at that width**, and it may miss two minutes.
+What remains grows with the shards and their topics, and not with the history. One of the fleet's heads took 20 ms of processor time to check, and 8 ms once its runs were handled by the ledger and not one by one. So its 8,192 recent generations should take 70 s. A restore then still writes 0.4 GB of records and the catalogue to etcd.
+
+## A wide restore
+
+`backup/wide-site-is-restored` restores a feed's sources in 1,024 shards into three brokers. Each figure is from one run of a release build on a very busy machine, with the bucket in memory.
+
+| Topics | 100,000 | 500,000 |
+|---|--:|--:|
+| The command, s | 4.5 | 15.6 |
+| Until every shard is served, s | 8.9 | 24.5 |
+
+Two tries with two million topics never came to the restore, since three brokers and then six refused some of them at their default memory.
+
+Each topic had only two messages, so a shard had few generations where the fleet's have over twenty. The 70 s above and the records come on top. **So the fleet's restore may still miss two minutes.**
 
 ## What is left
 

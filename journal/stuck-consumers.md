@@ -31,6 +31,6 @@ A row's silence is the longest of its partitions', since a client may hang on on
 
 ## What is left
 
-- A gateway or a proxy hides its clients' addresses. The PROXY protocol is not read.
+- A gateway whose kernel forwards hides its clients' addresses. Other proxies can [pass them on](proxy-protocol.md).
 - A consumer that acks all but one message is not singled out. That needs the time of each delivery.
 - A device's producer shows neither its client ID nor its address where another broker passes its messages on.

@@ -59,6 +59,23 @@ The claims and openings themselves were well within the limit. The rest was hous
 
 On the idle machine three runs then gave 0.83 to 0.86. Three more, on a later build, gave 1.30 to 1.42, and we do not know why.
 
+A trace of etcd's requests has now explained that. For 187 shards with 1,421 topics there were 263 transactions beyond the usual ones, with etcd logging each:
+
+| What | Before | Now |
+|---|--:|--:|
+| Claims | 10 | 10 |
+| Reading the closed generations | 35 | 17 |
+| Openings | 35 | 15 |
+| Trims, each with a read before it | 42 | 40 |
+| Storage nodes read each record that is written, from two members | 131 | 96 |
+
+- A request took only eight shards' lists of closed generations, in case they were long, and the openings then trickled in behind them. It now takes up to 48 while the lists that were read last were short.
+- Each closed generation was trimmed of its contents a second after it had closed, and later again of its state. The contents now wait up to 20 s to go with another trim. That saves a rewrite where one follows, and on an idle shard it only puts the work off.
+
+Together these took the figure from 1.51 to 1.21, in one run each of a debug build, so **the limit of 1 is still missed**. The storage nodes' second reads are most of what is left. One could be spared where the record gives no reason to delete anything.
+
+The last shard's time is mostly etcd's. It applied those claims and openings one after another, in about 50 and 100 ms with its log on, and each opening now writes nine keys. Among 42 brokers only 20 shards moved, and half were served after 0.2 s and the last after 0.49 s. The three slowest spent 0.2 s more between claim and opening, on two machines; the log now has the steps between.
+
 ## Wrong guesses
 
 - *Huge pages.* A profile put 82 ms of the survivors' time in the kernel's clearing of fresh huge pages. Without them the time

@@ -48,4 +48,9 @@ These are Java's longest silences in seconds, with 48 topics for each of the thr
 
 Go stalled for 0.3 to 0.4 s and Python for 0.2 s in both. The drill is `clean-stop`.
 
+## No backoff for a consumer that has acked all
+
+An owner did not name its successor to Java's ordered consumers, so that they would back off for 100 ms more. That guards messages that the client is still sorting, and there are none once all are acked. So at a planned move those consumers are now told the address, and reconnect at once and without a lookup.
+In one run of the drill each, Java's stalls were 0.48 and 0.40 s before, and 0.39 and 0.32 s after. The two ran on different machines, so the gain is not sure.
+
 **Test.** `a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner`. The other tests of `fuzz/src/moves.rs` cover the plan's turns and the invitations.

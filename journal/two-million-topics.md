@@ -17,6 +17,8 @@ Their pages competed with creations that nobody was waiting for any more, and on
 | What is not saved yet is kept by key. | It was a queue of 65,536 answers, whose overflow began a new snapshot just when the disk was slow. |
 | A broker lets nothing grow until what it wrote half a second ago is saved. | The gate's 192 places were given back before the wait for the keepers, so they bounded nothing. |
 
+A node that restarts goes on with its file too, if etcd still remembers the file's last write, which it does for a minute or two. Among 5,000 long names a restart then made etcd send 0.2 MB and not 1.5 (`metadata/copy-is-resumed-after-a-restart`). It goes on from that write and not from the file's version, since a store that was resumed from a snapshot of its memory may have gone back to between the two.
+
 A thread for the compaction was rejected. A copy can end at any moment, and the next one would have shared the draft's name with a thread that still writes it.
 
 ## What a new topic costs etcd
@@ -33,6 +35,25 @@ Two million in a minute are 33,000 a second, which leaves a member of three core
 
 These were measured only together, so what each gains by itself is not known.
 
+## At full size, 28 brokers of 42 starved
+
+On [42 brokers with TLS](full-size.md#the-first-run-of-the-code-for-020), 690,000 of two million topics attached. For 25 s they came at 20,000 a second, and then at 1,000, while etcd went on creating about 8,000. There were three causes.
+
+| Cause | How we knew | Cure |
+|---|---|---|
+| A third of the brokers held all 32 stripes. A broker that wins every race has no conflict, and so never gave way. | After 30 s, 14 brokers had 17,000 to 45,000 topics each, and the other 28 had 700 to 7,000. We take the 14 to be the callers of one member, whose CPU was half the others', but did not record who called which. | A broker watches how many stripes move, and narrows to one and pauses while nearly all do (`stripes.rs`). |
+| The starved brokers' queues grew longer than the 20 s for which an attach waits. Every turn then went to a client that had been sent away. | etcd's database kept growing, and the brokers' topics did not. | A creation leaves the queue after 5 s, and the lane asks again if its client is still there. |
+| Three racks had 15 keepers, and etcd sent every topic to each. | It sent 18 events for each topic. | There are over twice the ack quorum in all, and an ack quorum in each rack. That is six in three racks, and five in one as before. |
+
+The rule for the stripes was chosen in a model of the store, which is its test. The figures are groups written in ten seconds, of at most 8,000, when a call takes 20 ms.
+
+| A stripe counts as spare once it has not moved for | 6 brokers | 12 | 42 |
+|---|--:|--:|--:|
+| Half a second, and a conflict moves all of a broker's stripes | 2,600 | 3,100 | 5,900 |
+| **Three of the broker's own rounds, and a conflict costs only its stripe** | 5,200 | 4,900 | 6,000 |
+
+With all three cures, two million attached in 112 s, so what each gains by itself is not known. With the second rule, a broker whose calls take twice as long writes 0.37 of what a quick one does. A stripe for each broker would end the conflicts, but every broker reads all stripes, and the quota's overshoot would grow with the cluster.
+
 ## The rival
 
 In the rival, an owner records a plain topic in its state ledger and asks nobody. Commit `8935162c` has its attach, and the next commit removes that. It lists, counts and deletes nothing, so its figures are the most that the design could gain.
@@ -47,7 +68,7 @@ Each figure is one run of a debug build, with six brokers, six storage nodes and
 
 The bulk runs used 7.6 to 9 of the ten cores, so they do not show where etcd itself ends. With 40 brokers and one member on those cores the rate was 22,000, and the brokers took 5.5 cores.
 Two million attached without a stall in 114 s, at ordinary priority under a load average of 140. etcd then had 231 MB in its database and 1.0 GB in memory, and each keeper's file had 116 MB.
-By calculation a member needs about 40 µs for a topic, so three cores should bring two million online in 35 to 45 s. **That has not been run at full size.** `TOPICS=2000000 tests/cases/run BINARY metadata/fleet-comes-online` repeats it on one machine.
+By calculation a member needs about 40 µs for a topic, so three cores should bring two million online in 35 to 45 s. **At full size that was wrong by a factor of three.** `TOPICS=2000000 tests/cases/run BINARY metadata/fleet-comes-online` repeats it on one machine.
 
 **Why the slower one is kept.** The rival wins by far on this one figure, and we did not find a way to finish it that is both small and right:
 

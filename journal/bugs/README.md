@@ -80,6 +80,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A deletion gave a schema's number another meaning](a-deletion-gave-a-schemas-number-away.md)
 - [A deletion was several steps, and anything could come between them](a-deletion-was-several-steps.md)
 - [A deposed owner delivered expired messages](deposed-owner-delivered-expired-messages.md)
+- [A deposed owner's scrub vouched for the archive](a-deposed-owner-vouched-for-the-archive.md)
 - [A device got no message that was chunked, encrypted or large](a-device-got-no-chunked-message.md)
 - [A device lost its filters with its topic, and was not told](a-session-outlives-its-topic.md)
 - [A device missed the first orders of a topic that was made again](a-device-missed-a-remade-topics-first-orders.md)
@@ -111,7 +112,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
 - [A fenced Go producer forgot its open batch](go-forgot-its-open-batch.md)
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
-- [A forgotten Kafka producer cannot go on](a-forgotten-kafka-producer-cannot-go-on.md)
+- [A forgotten Kafka producer could not go on](a-forgotten-kafka-producer-cannot-go-on.md)
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
@@ -129,6 +130,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Java consumer went deaf after a failover](java-hid-its-epoch.md)
 - [A Java pattern was misread in silence](a-java-pattern-was-misread.md)
 - [A Kafka commit took a deleted topic's ordinal](a-commit-took-a-deleted-topics-ordinal.md)
+- [A Kafka group did not hold all its partitions](a-kafka-group-did-not-hold-all-its-partitions.md)
+- [A Kafka group got expired records](a-kafka-group-got-expired-records.md)
 - [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
@@ -141,6 +144,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A late receipt completed another send with the same sequence ID](late-receipt-completed-another-send.md)
 - [A late resend got a receipt for a message that had expired unseen](a-late-resend-got-a-receipt-for-an-expired-message.md)
 - [A late send wedged Java's producer for good](a-late-send-wedged-javas-producer.md)
+- [A later era gave a Kafka group a deleted topic's offset](a-later-era-revived-a-groups-offset.md)
 - [A limit of zero unacked entries starved every consumer](limit-of-zero-starved-consumers.md)
 - [A limit that was held up on its way came into force after it had been lifted](a-held-up-limit-came-back.md)
 - [A limit that was set on a backlog miscounted what it dropped](a-new-limit-miscounted-its-drops.md)
@@ -178,6 +182,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A node called itself caught up, and a late rewrite then gave its lost disk a seat](caught-up-before-a-late-rewrite.md)
 - [A node fetched the same entries for ever](bad-sectors-fetch-for-ever.md)
 - [A node never caught up, because no holder was left to plan a repair](no-holder-was-left-to-plan.md)
+- [A node of a new cluster never said that it had caught up](a-new-node-never-caught-up.md)
 - [A node that had died long ago stopped shards for good](a-long-dead-seat-stopped-shards.md)
 - [A node that returned after a restore undid deletions](a-late-node-undid-deletions.md)
 - [A node that was killed during its first start never started again](killed-at-the-first-start.md)
@@ -186,6 +191,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A non-persistent topic waited for acks that never come](non-persistent-waited-for-acks.md)
 - [A paced Go consumer got nothing more after a nack](a-paced-consumer-stalled-after-a-nack.md)
 - [A packet ID of level 1 had no digest](an-id-of-level-1-had-no-digest.md)
+- [A page that was given up moved its topic's anchor](a-lost-page-moved-the-anchor.md)
 - [A partitioned topic was called plain](a-partitioned-topic-was-called-plain.md)
 - [A pattern consumer missed a new topic's first minute](pattern-missed-a-new-topic.md)
 - [A paused producer stayed paused, because its pong came during a commit](a-paused-producer-answered-too-early.md)
@@ -267,6 +273,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A returning reader was told that a message was available, although it had read them all](a-returning-reader-seemed-to-have-a-message.md)
 - [A rewind that one partition refused had moved the others](a-refused-rewind-moved-other-partitions.md)
 - [A right on `orders` opened the topic `orders-partition-20270109`](a-right-opened-a-namesake.md)
+- [A rival that was never pinged counted as alive](an-unasked-rival-counted-as-alive.md)
 - [A roll that meets the loss of etcd waits for it](a-roll-waits-for-etcd.md)
 - [A rotten pack stopped the backup](a-rotten-pack-stopped-the-backup.md)
 - [A salvage gave a topic another's messages](a-salvage-gave-a-topic-anothers-messages.md)
@@ -297,6 +304,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A slow clock dated restore points early](a-slow-clock-dated-restore-points-early.md)
 - [A slow roll used up a shard's small rolls](slow-roll-counted-many-times.md)
 - [A slow worker could not ack a chunked message in a transaction](a-slow-worker-could-not-ack-chunks.md)
+- [A source believed an admission that was older than its feed](an-admission-was-older-than-its-feed.md)
 - [A spare copy was dropped on a release that rested on restored metadata](a-release-outlived-a-restore.md)
 - [A stall between two chunks lost their message](a-stall-in-mid-message-lost-the-message.md)
 - [A stall lost a table's chunked value](a-stall-lost-a-tables-chunked-value.md)
@@ -364,6 +372,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Acks from before a seek took effect after it](acks-outlived-a-seek.md)
 - [Acks of a table of format 2 had receipts, and did nothing](acks-of-an-old-table-did-nothing.md)
 - [Acks that clients do not send as they were asked](acks-that-clients-do-not-send.md)
+- [Acks that waited aborted every transaction](waiting-acks-aborted-every-transaction.md)
 - [Acks used up the reserve while the bucket was down](a-buckets-outage-used-up-the-reserve.md)
 - [Adding partitions dropped Python's confirmed messages](growth-dropped-pythons-messages.md)
 - [Admin requests had no bound](admin-requests-had-no-bound.md)
@@ -483,6 +492,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Go's consumer was sent twice its queue, and lost messages](go-granted-its-queue-twice.md)
 - [Go's plain ack covered a message whose transaction was aborted](gos-plain-ack-covers-an-aborted-one.md)
 - [Go's plain messages died with an abort](gos-plain-send-died-with-an-abort.md)
+- [Go's producer took a closed connection's receipt](go-took-a-closed-connections-receipt.md)
 - [Go's reader dropped an entry when it reconnected](go-reader-drops-an-entry.md)
 - [Go's reader got its last message again at each reconnection](go-reader-repeated-its-last-message.md)
 - [Go's reader got the batch before the time that it had sought to](go-reader-got-the-batch-before-its-seek.md)
@@ -512,6 +522,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)
 - [Leads that nobody has traced](untraced-leads.md)
+- [librdkafka never asked for its offsets again](librdkafka-never-asked-for-its-offsets-again.md)
+- [librdkafka took a broker's doubt for an unknown topic](librdkafka-took-doubt-for-an-unknown-topic.md)
 - [Long lists of topics piled up before a slow lane](a-long-list-left-its-room-early.md)
 - [Lookups were redirected in a circle](lookups-went-in-a-circle.md)
 - [Marks of expiry from before a restore deleted at once](old-marks-of-expiry-deleted-at-once.md)
@@ -612,6 +624,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The balancer moved a shard a minute after all traffic had ended](idle-cluster-moved-a-shard.md)
 - [The bucket's keys were read once](the-buckets-keys-were-read-once.md)
 - [The chart's Service lost every broker when etcd lost its quorum](the-chart-closed-without-etcd.md)
+- [The checker demanded a promotion from an emptied far disk](the-checker-promoted-from-an-emptied-far-disk.md)
 - [The console was green beside dead nodes](the-console-was-green-beside-dead-nodes.md)
 - [The default budgets were too small for Harbormesh's clients on one lane](defaults-too-small-for-one-lane.md)
 - [The deletion of one partition took its subscriptions](a-deleted-partition-lost-its-subscriptions.md)
@@ -626,6 +639,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The last ID named a message that had been given up](last-id-names-a-lost-message.md)
 - [The last ID named a message that retention had cut in two](last-id-named-a-message-cut-in-two.md)
 - [The last ID named an entry that nobody is shown](the-last-id-named-a-void-entry.md)
+- [The last member saved the catalogue alone](the-last-member-saved-alone.md)
 - [The last message ID named a chunk of an unfinished message](last-id-named-an-unfinished-message.md)
 - [The level made a restored catalogue look newer than its copies](the-level-made-a-restored-catalogue-look-new.md)
 - [The loss of a generation with very many topics could not be accepted](a-large-loss-could-not-be-accepted.md)
@@ -676,6 +690,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [With one member of etcd dead, an upgrade left the cluster stopped](an-upgrade-waited-for-a-dead-member.md)
 - [With over five seats, a drain could wait for good](a-wide-drain-waited-for-good.md)
 - [Without etcd, a device needs its first topic](a-device-needs-its-first-topic.md)
+- [Without etcd, Kafka's clients were told that any name has one partition](without-etcd-any-name-had-one-partition.md)
 - [`--recover alone`, left behind, overwrote a healthy quorum](recover-alone-left-in-a-unit-file.md)
 - [`cluster init` dropped nodes from a larger cluster](init-dropped-nodes.md)
 - [`cluster up` on a copy ran the original](a-copy-ran-the-original.md)

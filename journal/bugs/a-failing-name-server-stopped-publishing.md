@@ -6,4 +6,6 @@
 
 **Fix.** They are used after any failed lookup (`transport/src/names.rs`). Each call still asks afresh.
 
+**Open.** The script that first showed this failed once in six runs of a debug build, with five times more work than cores: all topics had stood still for 10 s, 25 s after the second restart. That run's logs were not kept, so we cannot tell a slow restart from a fault.
+
 **Test.** `a_name_has_its_last_addresses_while_its_lookup_fails`.

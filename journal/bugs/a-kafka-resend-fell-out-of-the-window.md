@@ -1,6 +1,6 @@
 # A Kafka producer's resend fell out of the window
 
-**Open.** [An independent test](../promise-check-runs.md#kafkas-clients-and-the-features-beside-them) met it once in nine runs under faults, at `b8f194e0`. No test forces it.
+**Found by** [an independent test](../promise-check-runs.md#kafkas-clients-and-the-features-beside-them), once in nine runs under faults, at `b8f194e0`.
 
 **How it showed.** A broker was paused. Two of Java's idempotent producers then got `OUT_OF_ORDER_SEQUENCE_NUMBER` for the same batches once a second, on two and three partitions, for as long as they were watched. They confirmed nothing more on those partitions. Their `request.timeout.ms` was 4 s, and their delivery timeout 300 s. Nothing that was acknowledged was lost.
 
@@ -8,4 +8,6 @@
 
 **What was not checked.** The run did not judge what Java did after that timeout. It then raises its epoch, and might store again a batch that is still waiting.
 
-**The next step.** What is stored of a producer has no gap within one epoch and era. So a batch that ends before the next expected number has been stored, and could be answered with `DUPLICATE_SEQUENCE_NUMBER` once it is confirmed. Clients take that for a success without an offset.
+**Fix.** What is stored of a producer has no gap within one epoch. So a batch that ends before its producer's last one has been stored, and is answered with `DUPLICATE_SEQUENCE_NUMBER` after a barrier. Clients take that for a success without an offset. Sequence numbers wrap, so "before" means less than half way round, and no further back than the topic has messages.
+
+**Test.** `a_resend_from_before_the_last_five_batches_counts_as_stored`, with the planted bug `old-resend-is-out-of-order`. No test forces the pause with Java's client itself.

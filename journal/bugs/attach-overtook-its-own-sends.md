@@ -77,6 +77,16 @@ would leave that memory without a bound, and to forget the fingerprints could st
 
 **Tests.** `crates/core/pulsar/src/tests/stragglers.rs`.
 
+## Why the hang-up stays
+
+A topic often moves back, as when the balancer has moved it to a broker that then dies or restarts. We looked for proof that no straggler is left by then, and found none. None of these was built.
+
+| Idea | Why not |
+|---|---|
+| Forget the eviction after some seconds and a pong. | It is a guess by a timer. A producer goes on writing to its old connection until it has noticed the eviction, and an older release can be stuck in a request for a schema meanwhile. |
+| Hold the attach until 256 more sends have come on the connection, which is the length of the client's queue. | That is a proof, but only a connection with thousands of sends a second would give it sooner than a new connection does. |
+| Name another address for the same lane, by the shard's epoch, so that the client opens another connection. | Every client would have several connections to each lane, and smaller packets, all the time. |
+
 ## A pause cost the whole connection
 
 A producer that was paused for its unread receipts lost its connection at each return. In one simulated run of about 20,000, with room for a single receipt, each invoice of a Go worker's thus disconnected its Failover consumer too, and billing got almost nothing done.

@@ -1,6 +1,6 @@
 # Fourteen commits of fixes were lost
 
-**What happened.** They were made on a side branch, whose last product commit was 144b5ddc. One test failed on it, seed 123 of the simulator's `budgets`, so an earlier commit became 451d1bec. The branch was never merged, and no copy of it is left. Meanwhile the known issues of 451d1bec said that no loss was known.
+**What happened.** They were made on a side branch. One test failed on it, seed 123 of the simulator's `budgets`, so an earlier commit became 451d1bec. The branch was never merged, and no copy of it is left. Meanwhile the known issues of 451d1bec said that no loss was known.
 
 These are the losses and wrong answers that were known then. Each had to be found again from its description.
 

@@ -24,4 +24,10 @@ So a consumer that has sent nothing but permits is now closed at once. What is l
 That is not rare. On a starved machine the client took seconds over a subscribe, and its own keep-alive closed connections. In the same seed all six of Go's consumers then hung.
 The check excuses that from the wire, and only for messages that a last consumer then gets from the subscription.
 
+**The stacks confirm it.** The scenario `moves` was run again with the two seeds in which subscribes had hung, 623344 and 627455, and Go's recorder wrote out its goroutines at the end. In the first run four calls of `Subscribe` were waiting in
+`partitionConsumer.Close`, and 2,101 partitions were waiting in `clearReceiverQueue` for a dispatcher that had not been started. In the second there were three and 2,074. None of those calls was waiting for a broker.
+
+**Could a broker avoid provoking it?** The hang needs one partition to fail. At a crash, those that were being asked for fail whatever the other brokers do. At a planned move, the failure is the old owner's refusal of a subscribe that has crossed the move.
+That owner could answer with a success and send the consumer on, but the subscription would not exist yet, and one that starts at the latest would miss what is published meanwhile. So it would first have to have the next owner create it. That is not built, and would cover only planned moves.
+
 **Test.** `topics/go-subscribe-never-returns` forces it, and is expected to fail.

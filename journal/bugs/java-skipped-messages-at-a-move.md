@@ -8,7 +8,7 @@ not what the second thread has yet to sort. The old owner delivered up to the la
 
 **Fix.** Only time between the last delivery and the reconnection helps. A planned move now begins 400 ms after it is announced, and from the announcement
 on the owner sends nothing to Java's consumers, unless they are Shared. It still takes their acks and answers their questions. It also no longer names its
-successor to them, so they back off for 100 ms more. If the move does not happen, deliveries go on after 4 s. An unload leaves those consumers in quiet for 400 ms too, if
+successor to them, so they back off for 100 ms more, unless [they have acked all](../turns-at-a-clean-stop.md#no-backoff-for-a-consumer-that-has-acked-all). If the move does not happen, deliveries go on after 4 s. An unload leaves those consumers in quiet for 400 ms too, if
 they have anything unacked. At first all this missed the older releases of the client, which announce only their number.
 
 That was still a guess at how long a client takes. With four runnable threads for each core, `topics/order-through-restarts` failed in 2 of 13 runs. So the owner now waits for proof: a consumer that has acked all that it
@@ -61,7 +61,7 @@ a thousand forged messages for each consumer, each of which the client logs. It 
 which is 0.5 to 3.5 s. [Each shard now has its own turn](../turns-at-a-clean-stop.md), and moves as soon as they have acked. Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, its shard's move,
 and so a clean stop, takes up to 4.5 s more, and the other such consumers on that shard wait too. A hold is a move to nobody, which an older build ignores.
 
-**Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,
+**Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order_or_has_acked_all`,
 `deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`,
 `an_unload_leaves_java_in_quiet_before_it_evicts`, `an_unload_waits_for_javas_acks_but_not_for_ever`, `a_move_is_put_off_until_java_has_acked_what_it_was_sent_but_not_for_ever`,
 `a_hold_puts_off_the_move_of_its_own_shard_and_of_no_other`, the tests in `fuzz/src/crashes.rs`, `topics/java-sorts-slowly-at-a-stop`, `topics/java-sorts-slowly-at-an-unload`.

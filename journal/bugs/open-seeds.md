@@ -5,11 +5,46 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
+## One with devices at a981f40c
+
+**27259200000868 `--devices` is a wrong answer of ours, and is not mended.** A device publishes at QoS 2 at level 1, and never hears its `PUBREC`. The cluster is finalized, the shard moves, and etcd is rebuilt. The device's resend, which has `DUP`, is then stored again.
+
+An ID of level 1 has no digest until [the search for it](../packet-ids.md#ids-of-level-1) has ended. When a guest returns after a skip, `compare_history`, in `mqtt/src/owner/returns.rs`, releases every ID without a digest, on the belief that its message is gone. Here the guest's history had been saved at level 2, but no search had ended for it. A build that replays the seed exactly shows that state for the device's ID 1.
+
+The cure is to keep such an ID while `guest.awaits_digests()`. The search then gives it a digest that needs `DUP`. With that change the seed passes. It came too late for the release's checks, and still needs a test, and a rule for an ID whose message that later search does not find.
+
+## One with schemas at 0d50867c
+
+**82056600001711 `--schemas` is the checker's fault, and the checker is not mended.** After healing, `diligent` seems still to be owed the second entry of generation 11. A build that prints each drop, and replays the seed exactly, shows that the namespace's backlog limit of 111 bytes skipped that generation. It may, since generation 12's 161 bytes were unacked. The entry is still stored.
+
+The checker learns of such a skip only from the ledger's trim, and expects that within 120 s. But the place of a reader that has left holds the ledgers for two minutes, by a clock that is slow in this seed, and has waited about 100 s when the run ends. A backlog limit usually passes such a place. It does not here, where the topic has chunks, so that the messages' sizes must reach the limit too. That keeps more than it must, for those two minutes. We did not trace why the sizes fall short.
+
+| Control | Result |
+|---|---|
+| The topic's feed holds nothing back, which was our first guess | It still fails. |
+| Absent readers' places hold nothing back, for the last 13 s | It passes. |
+
+To mend it, `first_owed` must count an absent reader's place among what holds a ledger back.
+
+## Four of 45,000 at 88444210
+
+None needs a flag.
+
+**42796000023599 is mended.** [The last member saved the catalogue alone](the-last-member-saved-alone.md).
+
+**42796000004489 is mended.** [A deposed owner vouched for the archive](a-deposed-owner-vouched-for-the-archive.md).
+
+**13793500015516 is mended.** It was [an admission that was older than its feed](an-admission-was-older-than-its-feed.md).
+
+**13793500007515 was the checker's fault.** It [demanded a promotion from an emptied far disk](the-checker-promoted-from-an-emptied-far-disk.md).
+
+The planted bug `restart-does-not-fence` now gets the fault `StrandOwner`, with which seed 138 catches it. In the usual mix, none of the first 3,000 seeds does, and the test no longer shows that any would.
+
 ## One of 100,000 at 8bf25826
 
 In 397400064310 a storage node has not caught up at the end. Its repair is limited to 20,000 bytes a second, and it has pulled 2.39 MB in the 120 s, which is exactly that rate. So the settings give too little for its 1,466 generations. No control was run.
 
-**Open:** a run with `--backups` on a working tree of the same day found that a broker which no client can reach did not stand aside in 90 s. Its only client looked it up at seconds 19 and 38, and then only dialled it. That resembles [an older bug](seldom-lookups-never-added-up.md), and is not traced further.
+A run with `--backups` on a working tree of the same day found that a broker which no client can reach did not stand aside in 90 s. Its only client looked it up at seconds 19 and 38, and then only dialled it. [Two lookups could fall one look short](seldom-lookups-never-added-up.md#two-lookups-were-not-always-enough), which is mended. The seed died with that tree, so only a unit test with its times shows this.
 
 ## Eleven of 100,000 at 3b239131
 

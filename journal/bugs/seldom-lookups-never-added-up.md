@@ -11,3 +11,8 @@
 **Cost.** A monitor that only looks topics up, however seldom, can make a broker without any client stand aside. One lookup alone still moves nothing: every stock client looks up again before it calls again.
 
 **Test.** `a_broker_stands_aside_however_seldom_its_barred_client_looks_it_up`.
+
+## Two lookups were not always enough
+
+A broker looks once a second, and stands aside at the seventh look that finds a client missing. A lookup is reported for 3 s, and so shows in three looks or in four. Two that both showed in three came to six, and the broker then waited for a third lookup.
+A lookup that has shown in three now counts as four. `two_lookups_are_enough_however_they_fall_among_the_looks_and_one_is_not` is the test.

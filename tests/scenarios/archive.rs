@@ -24,7 +24,7 @@ fn with_bucket(settings: &str) -> (TempDir, Cluster) {
 fn only_in_bucket(cluster: &Cluster) -> Vec<ClosedGeneration> {
     let mut history =
         cluster.with_etcd(async |etcd| metadata::seats::history(etcd, ShardId(0)).await.unwrap());
-    history.retain(|closed| !closed.is_on_disks() && closed.ledgers.keys().any(|ledger| ledger.is_topic()));
+    history.retain(|closed| !closed.is_on_disks() && closed.ledgers.ids().any(|ledger| ledger.is_topic()));
     history
 }
 

@@ -469,7 +469,7 @@ fn a_copy_of_one_of_three_members_never_joins_them() {
     // Each store has its own history: only the copy has the lost generation, and only the members have the tenant.
     let read = async |etcd: &Client| {
         let shard = etcd.get::<ShardRecord>(key::shard(ShardId(0))).await.unwrap().unwrap().value;
-        (shard.open_number(), etcd.despite_curfew().list(key::tenant("later")).await.unwrap().len())
+        (shard.open_number(), etcd.despite_freeze().list(key::tenant("later")).await.unwrap().len())
     };
     let url = format!("http://127.0.0.1:{}", copy.ports[0]);
     let of_members = cluster.with_etcd(read);

@@ -43,12 +43,12 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
     ("/admin/v2/", "persistent/port/yard persistent/port/yard/partitioned non-persistent/port/yard/t",
      Administrators, Administrators),
     (TOPIC,
-     ". /createMissedPartitions /unload /terminate /allowBatches /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
+     ". /createMissedPartitions /unload /terminate /truncate /allowBatches /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
       /internalStats /partitioned-internalStats /lastMessageId /retention /messageTTL /deduplicationEnabled \
-      /ledger/0/entry/0 /permissions /permissions/role /subscriptions /all_subscription/expireMessages/1",
+      /ledger/0/entry/0 /messageid/0 /backlogSize /permissions /permissions/role /subscriptions /all_subscription/expireMessages/1",
      Administrators, Administrators),
     ("/admin/v2/persistent/port/yard/t/subscription/s",
-     ". /properties /skip_all /skip/1 /expireMessages/1 /resetcursor /resetcursor/0 /position/1",
+     ". /properties /skip_all /skip/1 /expireMessages /expireMessages/1 /resetcursor /resetcursor/0 /position/1",
      Administrators, Administrators),
     (TOPIC, "/owner /%6Fwner", Nobody, Nobody),
 ];

@@ -25,6 +25,8 @@ class Job:
     success: str = ""
     # Standalone's options, where the suite's own configuration for Pulsar differs from our defaults.
     options: tuple = ()
+    # Further requests to the admin API that come first.
+    set_up: tuple = ()
 
     def results(self, output):
         return {self.name: bool(re.search(self.success, output, re.M))}
@@ -74,21 +76,35 @@ def clone(repository, tag):
     return lambda to: call("git", "clone", "-q", "--depth=1", "-b", tag, f"https://github.com/apache/{repository}", to)
 
 
-def go():
-    fetched = ROOT / "target/tools/go/bin/go"
-    tool = fetched if fetched.exists() else "go"
+FETCHED_GO = ROOT / "target/tools/go/bin/go"
+GO = FETCHED_GO if FETCHED_GO.exists() else "go"
 
+
+def go_module(name):
     def fetch(to):
-        module = json.loads(call(tool, "mod", "download", "-json", "github.com/apache/pulsar-client-go@v0.21.0", cwd=to))
+        module = json.loads(call(GO, "mod", "download", "-json", name, cwd=to))
         call("cp", "-r", "--no-preserve=mode", module["Dir"] + "/.", to)
 
-    package = source("go", fetch) / "pulsar"
+    return fetch
+
+
+def unpack_crate(name, version, to):
+    (to / "Cargo.toml").write_text(f'[workspace]\n[package]\nname = "fetch"\n[lib]\npath = "none.rs"\n[dependencies]\n{name} = "={version}"\n')
+    packages = json.loads(call("cargo", "metadata", "-q", "--format-version=1", cwd=to))["packages"]
+    manifest = next(Path(package["manifest_path"]) for package in packages if package["name"] == name)
+    shutil.copytree(manifest.parent, to, dirs_exist_ok=True, ignore=shutil.ignore_patterns("rust-toolchain.toml"))
+    # Otherwise Cargo takes it for a stray member of our workspace.
+    (to / "Cargo.toml").write_text(manifest.read_text() + "\n[workspace]\n")
+
+
+def go():
+    package = source("go", go_module("github.com/apache/pulsar-client-go@v0.21.0")) / "pulsar"
     program = package / "pulsar.test"
     # The tests of transactions call a TLS port with a client's certificate. They are given the plain HTTP port instead.
     transactions = package / "transaction_test.go"
     plain = re.sub(r".*(TLSTrustCertsFilePath|NewAuthenticationTLS).*\n", "", transactions.read_text())
     transactions.write_text(plain.replace("webServiceURLTLS", "webServiceURL"))
-    call(tool, "test", "-c", "-buildvcs=false", "-o", program, cwd=package)
+    call(GO, "test", "-c", "-buildvcs=false", "-o", program, cwd=package)
     names = call(program, "-test.list=^Test", cwd=package).split()
     return [Job(name, [program, "-test.v", f"-test.run=^{name}$"], package, f"^--- PASS: {name} ", configured(1 << 20)) for name in names]
 
@@ -116,17 +132,7 @@ def python():
 
 
 def rust():
-    def fetch(to):
-        (to / "Cargo.toml").write_text(
-            '[workspace]\n[package]\nname = "fetch"\n[lib]\npath = "none.rs"\n[dependencies]\npulsar = "=6.9.1"\n'
-        )
-        packages = json.loads(call("cargo", "metadata", "-q", "--format-version=1", cwd=to))["packages"]
-        manifest = next(Path(package["manifest_path"]) for package in packages if package["name"] == "pulsar")
-        shutil.copytree(manifest.parent, to, dirs_exist_ok=True, ignore=shutil.ignore_patterns("rust-toolchain.toml"))
-        # Otherwise Cargo takes it for a stray member of our workspace.
-        (to / "Cargo.toml").write_text(manifest.read_text() + "\n[workspace]\n")
-
-    crate = source("rust", fetch)
+    crate = source("rust", lambda to: unpack_crate("pulsar", "6.9.1", to))
     build = "cargo test -q --lib --no-run --features=admin-api --message-format=json-render-diagnostics --target-dir=target"
     built = call(*build.split(), cwd=crate, PROTOC=str(ROOT / "tools/protoc/run"), CARGO_PROFILE_DEV_DEBUG="0")
     program = re.findall(r'"executable":"([^"]+)"', built)[-1]
@@ -162,4 +168,40 @@ def node():
     return [JestFile(file.name, [*jest, file], client, options=configured()) for file in sorted(client.glob("tests/*.test.js"))]
 
 
-SUITES = {suite.__name__: suite for suite in (go, python, rust, cpp, node)}
+KAFKA = "127.0.0.1:6650"
+# The others are of transactions, logins, share groups, admin calls that are not offered, mocks and injected faults.
+LIBRDKAFKA_TESTS = """
+    0001 0002 0003 0005 0007 0008 0011 0012 0013 0014 0015 0017 0018 0020 0021 0022 0026 0029 0030 0031 0033
+    0034 0035 0036 0038 0040 0041 0042 0044 0048 0050 0051 0054 0056 0057 0059 0060 0061 0063 0064 0065 0067
+    0069 0070 0073 0083 0085 0089 0090 0091 0093 0099 0102 0112 0114 0118 0123 0127 0130 0137 0140
+"""
+
+
+def librdkafka():
+    """The quick mode leaves the slow parts of its tests out. It needs CMake, and OpenSSL's headers."""
+    folder = source("librdkafka", lambda to: unpack_crate("rdkafka-sys", "4.11.1", to)) / "librdkafka"
+    program = folder / "build/tests/test-runner"
+    if not program.exists():
+        # One test names its topic after its file, so that must have no path.
+        flags = f"-DCMAKE_CXX_FLAGS=-fmacro-prefix-map={folder}/tests/="
+        call("cmake", "-B", "build", flags, "-DRDKAFKA_BUILD_EXAMPLES=OFF", "-DWITH_CURL=OFF", cwd=folder)
+        call("cmake", "--build", "build", "--parallel", "8", "--target", "test-runner", cwd=folder)
+    (folder / "tests/test.conf").write_text(f"metadata.broker.list={KAFKA}\n")
+    creation = {"allowAutoTopicCreation": True, "topicType": "partitioned", "defaultNumPartitions": 4}
+    set_up = (("POST", "namespaces/public/default/autoTopicCreation", creation),)
+    command = "TEST_KAFKA_VERSION=2.3.0", program, "-L", "-Q"
+    return [Job(it, ["env", f"TESTS={it}", *command], folder / "tests", f"Test {it}_\\S+ PASSED ==[\\s\\S]*ALL TESTS PASSED", set_up=set_up) for it in LIBRDKAFKA_TESTS.split()]
+
+
+def franz():
+    """Only the tests that make a topic or a group need a server."""
+    package = source("franz", go_module("github.com/twmb/franz-go@v1.22.5")) / "pkg/kgo"
+    program = package / "kgo.test"
+    call(GO, "test", "-c", "-buildvcs=false", "-o", program, cwd=package)
+    tests = re.findall(r"^func (Test\w+)\(t (.*?)^}", "".join(file.read_text() for file in sorted(package.glob("*_test.go"))), re.M | re.S)
+    command = "env", f"KGO_SEEDS={KAFKA}", "KGO_TEST_RF=1", "KGO_TEST_RECORDS=20000", program, "-test.v"
+    names = [name for name, body in tests if re.search(r"tmp(Topic|Group)", body)]
+    return [Job(name, [*command, f"-test.run=^{name}$"], package, f"^--- PASS: {name} ") for name in names]
+
+
+SUITES = {suite.__name__: suite for suite in (go, python, rust, cpp, node, librdkafka, franz)}

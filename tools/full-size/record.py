@@ -54,10 +54,9 @@ class Machine:
         # The sampler is killed, so its last line may be cut short.
         return {round(row["t"]) - self.start: row for row in (json.loads(line) for line in self.lines("samples") if line.endswith("}"))}
 
-    @cached_property
-    def bench(self) -> Json:
-        """The load generator's report, which is empty if it wrote none."""
-        return json.loads("".join(self.lines("small.json")) or "{}")
+    def bench(self, load: str) -> Json:
+        """A load generator's report, which is empty if it wrote none."""
+        return json.loads("".join(self.lines(f"{load}.small")) or "{}")
 
     def gain(self, key: str, start: int, end: int) -> float:
         """A counter's growth, across restarts."""
@@ -87,13 +86,13 @@ class Machine:
 class Run:
     def __init__(self, folder: Path) -> None:
         self.machines = [Machine(path) for path in sorted(folder.glob("*-[0-9]*"))]
+        self.choose("bench")
+
+    def choose(self, load: str) -> None:
+        self.benches: list[Json] = [bench for client in self.of("client") if (bench := client.bench(load))]
 
     def of(self, role: str) -> list[Machine]:
         return [machine for machine in self.machines if machine.name.startswith(role)]
-
-    @cached_property
-    def benches(self) -> list[Json]:
-        return [client.bench for client in self.of("client") if client.bench]
 
     @cached_property
     def echoes(self) -> list[Echo]:

@@ -7,6 +7,8 @@ threads=FROM..UNTIL            what the servers' threads did and waited for, by 
 seconds=FROM..UNTIL[/STEP]     throughput, latencies and takeovers over time
 each=ROLE,FROM..UNTIL,KEY,...  every machine's rates of these counters, or with a leading @ their levels
 shards=FROM..UNTIL             the takeovers
+stock                          the stock clients' stalls of over half a second
+load=devices                   makes the views that follow show the load of DEVICES
 warnings                       the commonest lines of the logs
 """
 
@@ -61,7 +63,7 @@ def phases(run: Run) -> None:
     for key in ("published_messages_total", "delivered_messages_total"):
         ends = {broker.name: broker.last_growth(key) for broker in run.of("broker")}
         print(f"last of {key}, by broker:", spread(list(ends.values()), 0), sorted(ends.items(), key=lambda end: -end[1])[:5])
-    for name in run.benches[0]["catch_ups"]:
+    for name in run.benches[0]["catch_ups"] if run.benches else ():
         rows = [bench["catch_ups"][name] for bench in run.benches]
         print(f"{name} caught up {sum(row['payload_bytes'] for row in rows) / 1e9:.1f} GB:", spread([row["seconds"] for row in rows]))
 
@@ -141,8 +143,20 @@ def shards(run: Run, start: int, end: int) -> None:
                 reasons[(re.findall(r"reason=(\w+)", line) or ["?"])[0]].append(spans | {"served at": time})
     for reason, rows in reasons.items():
         print(f"{reason}: {len(rows)} shards")
-        for key in ("served at", "claimed", "opened", "took"):
+        for key in ("served at", "claimed", "decided", "copied", "opened", "took"):
             print(f"   {key}:", spread([row.get(key, 0) for row in rows], 3))
+
+
+def stock(run: Run) -> None:
+    for machine in run.of("stock"):
+        for client in ("java", "go", "python"):
+            rows = [row for row in map(str.split, machine.lines(f"{client}.stock")) if row[1:2] == ["answer"]]
+            stalls = (f"{int(row[0]) - machine.start}:{row[2]}" for row in rows if int(row[2]) > 500 and int(row[0]) > machine.start)
+            print(client, "failed sends, receipts and deliveries:", *(rows[-1][4:] if rows else "?"), "; second:ms", *stalls)
+
+
+def load(run: Run, name: str) -> None:
+    run.choose(name)
 
 
 def warnings(run: Run) -> None:
@@ -156,7 +170,7 @@ def warnings(run: Run) -> None:
 
 def main(folder: str, *views: str) -> None:
     run = Run(Path(folder))
-    known: list[Callable[..., None]] = [summary, phases, window, threads, seconds, each, shards, warnings]
+    known: list[Callable[..., None]] = [summary, phases, window, threads, seconds, each, shards, stock, load, warnings]
     for view in views or ["summary"]:
         name, _, rest = view.partition("=")
         show = next((show for show in known if show.__name__ == name), None) or sys.exit(f"There is no view {name}.\n{__doc__}")

@@ -1,13 +1,15 @@
-"""sample.py ROLE HOST PIDFILE: prints one line of JSON a second, with the counters of the machine, the process and its /metrics.
+"""sample.py ROLE HOST PIDFILE...: prints one line of JSON a second, with the counters of the machine, the processes and the first's /metrics.
 
 ALSO=name adds the CPU time of the processes of that name, such as a network tunnel's. LINK=name counts only that interface's packets.
 """
 
 import collections
+import functools
 import http.client
 import json
 import os
 import re
+import ssl
 import sys
 import time
 from collections.abc import Callable
@@ -54,10 +56,21 @@ def usage(task: Path) -> Usage:
     return Usage(name, int(fields[11]) / TICKS, int(fields[12]) / TICKS, int(fields[21]) * PAGE_BYTES) if fields else Usage()
 
 
+@functools.cache
+def tls() -> ssl.SSLContext | None:
+    """This host's certificate, if the cluster has TLS."""
+    if not (folder := os.environ.get("LEDGERLINE_CREDENTIALS")):
+        return None
+    context = ssl.create_default_context(cafile=f"{folder}/authority.pem")
+    context.load_cert_chain(f"{folder}/node.pem", f"{folder}/node.key")
+    return context
+
+
 def metrics(role: str, host: str, port: int, is_wanted: Callable[[str], bool]) -> Row:
     """A server's metrics, which are empty while it is dead or paused."""
     try:
-        connection = http.client.HTTPConnection(host, port, timeout=0.7)
+        connect = functools.partial(http.client.HTTPSConnection, context=tls()) if tls() else http.client.HTTPConnection
+        connection = connect(host, port, timeout=0.7)
         connection.request("GET", "/metrics")
         lines = connection.getresponse().read().decode().splitlines()
         connection.close()
@@ -93,10 +106,13 @@ def machine() -> Row:
     }
 
 
-def process(folder: Path) -> Row:
-    whole = usage(folder)
-    row: Row = collections.defaultdict(float, cpu=whole.user + whole.system, user=whole.user, rss=whole.resident)
-    for task in folder.glob("task/*"):
+def processes(folders: set[Path]) -> Row:
+    row: Row = collections.defaultdict(float)
+    for whole in map(usage, folders):
+        row["cpu"] += whole.user + whole.system
+        row["user"] += whole.user
+        row["rss"] += whole.resident
+    for task in (task for folder in folders for task in folder.glob("task/*")):
         thread = usage(task)
         name = re.sub(r"-?\d+$", "", thread.name)
         row[f"thread:{name}"] += thread.user + thread.system
@@ -104,14 +120,14 @@ def process(folder: Path) -> Row:
     return row
 
 
-def main(role: str, host: str, pid_file: str) -> None:
+def main(role: str, host: str, *pid_files: str) -> None:
     others = [comm.parent for comm in Path("/proc").glob("[0-9]*/comm") if read(comm).strip() == os.environ.get("ALSO")]
     while True:
         time.sleep(1 - time.time() % 1)
         row = {"t": time.time(), "also": sum(other.user + other.system for other in map(usage, others))}
-        row |= machine() | process(Path("/proc") / (read(pid_file).strip() or "none"))
+        row |= machine() | processes({Path("/proc") / pid for file in pid_files for pid in read(file).split()})
         row = {name: round(value, 2) for name, value in row.items()}
-        if role != "client":
+        if role not in ("client", "stock"):
             row |= metrics(role, host, NODE_PORT, lambda line: not SKIPPED_METRICS.search(line))
         if role == "meta":
             row |= metrics(role, host, ETCD_PORT, lambda line: line.startswith(ETCD_METRICS))

@@ -11,7 +11,7 @@ Case = tuple[bool, int, str]
 
 NAMESPACE = "check/billing"
 BOOKS = (f"{NAMESPACE}/invoices", f"{NAMESPACE}/copies")
-APART = (NAMESPACE, "check/routing", "check/fleet", "pulsar/system")
+APART = (NAMESPACE, "check/routing", "check/fleet", "check/kafka", "pulsar/system")
 
 
 def without_billing(wire: list[Event]) -> list[Event]:

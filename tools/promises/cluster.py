@@ -16,8 +16,10 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+import gateways
 from bucket import Bucket
 from harness import wait_until
+from plan import SECURED
 from trucks import MQTT_PORT
 
 PROXY, DOOR, PROXY_SETTINGS = "127.0.0.2", 6650, Path(__file__).resolve().parents[2] / "deploy/haproxy.cfg"
@@ -85,13 +87,16 @@ class Cluster:
         settings = [*settings, f"broker:bucket={self.bucket.url}"] if has_bucket else settings
         flags += [word for setting in settings for word in ("--set", setting)] + ["--mqtt-port", MQTT_PORT]
         self.authority = self.tls = self.token = self.operator = None
-        flags += self.secure() if front == "tls" else []
+        self.machines = gateways.lay_out() if front == "gateway" else {}
+        self.host = gateways.BRIDGE if self.machines else "127.0.0.1"
+        flags += self.secure() if front in SECURED else []
+        flags += self.place(shape) if self.machines else []
         flags += ["--doors"] if front == "proxy" else []
         self.opener = opener_for(self.tls, self.token)
         shell(binary, "cluster", "init", "--dir", self.folder, *flags, stdout=subprocess.DEVNULL)
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
-        self.meta, self.storage, self.brokers = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker"))
+        self.meta, self.storage, self.brokers, self.gateways = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker", "gateway"))
         self.mqtt = {name: port for port, name in enumerate(self.brokers, MQTT_PORT)}
         self.builds = dict.fromkeys(self.nodes, binary)  # The operator's commands use `binary`.
         self.running, self.flags, self.lock, self.cuts = {}, {}, threading.RLock(), []
@@ -107,8 +112,15 @@ class Cluster:
         self.nft(
             "add table inet check",
             "add chain inet check stamp { type filter hook output priority 0; }",
-            "add chain inet check cut { type filter hook input priority 0; }",
-            *(f"add rule inet check stamp ct state new ip daddr != {PROXY} meta skgid {group} ct mark set {group}" for group in self.group.values()),
+            "add chain inet check cut",
+            "add chain inet check enter { type filter hook input priority 0; }",
+            "add rule inet check enter jump cut",
+            # What passes through a gateway counts as the clients', between it and the nodes.
+            "add chain inet check arrive { type filter hook input priority -1; }",
+            f"add rule inet check arrive ct state new iifname bridge0 ct mark set {self.group['clients']}",
+            "add chain inet check leave { type filter hook output priority 1; }",
+            "add rule inet check leave oifname bridge0 jump cut",
+            *(f"add rule inet check stamp ct state new ip daddr != {{ {', '.join([PROXY, *gateways.GATEWAYS])} }} meta skgid {group} ct mark set {group}" for group in self.group.values()),
         )
         if front == "proxy":
             self.start_proxy()
@@ -116,13 +128,26 @@ class Cluster:
 
     def secure(self):
         vault = self.folder / "vault"
-        shell(self.binary, "security", "init", "--dir", vault, stdout=subprocess.DEVNULL)
+        hosts = ["--hosts", ",".join([self.host, *self.machines]), "--aliases", ",".join(self.machines)] if self.machines else []
+        shell(self.binary, "security", "init", "--dir", vault, *hosts, stdout=subprocess.DEVNULL)
         rights = ["--subject", "check", "--allow", "*=produce,consume,admin", "--valid-for", "1day"]
         self.token = subprocess.check_output([self.binary, "security", "token", "--dir", vault, *rights], text=True).strip()
         self.authority = str(vault / "client/authority.pem")
         self.tls = ssl.create_default_context(cafile=self.authority)
-        self.operator = dict(os.environ, LEDGERLINE_CREDENTIALS=str(vault / "hosts/127.0.0.1"))
+        self.operator = dict(os.environ, LEDGERLINE_CREDENTIALS=str(vault / "hosts" / self.host))
         return ["--credentials", vault]
+
+    def place(self, shape):
+        hosts = {"meta": [self.host] * shape["meta"], "storage": [self.host] * shape["storage"], "broker": [self.host] * shape["brokers"]}
+        (self.folder / "hosts.json").write_text(json.dumps(hosts | {"gateway": [*self.machines]}))
+        return ["--hosts", self.folder / "hosts.json", "--set", "gateway:kernel=true"]
+
+    def doors(self):
+        """Where devices and callers over HTTP go."""
+        if not self.gateways:
+            return dict(mqtt=[(self.host, port) for port in self.mqtt.values()], http=[self.nodes[name]["ready_url"].removesuffix("/ready") for name in self.brokers])
+        nodes = [self.nodes[name] for name in self.gateways]
+        return dict(mqtt=[(node["host"], MQTT_PORT) for node in nodes], http=[f"https://{node['host']}:{node['ports'][-2]}" for node in nodes])
 
     def start_proxy(self):
         """It has the shipped settings. Faults treat it as a client, and never come between it and the real ones."""
@@ -151,7 +176,7 @@ class Cluster:
                     environment.update(DISK_HITS="/dev/null", SYNC_RECORD=str(self.record / f"{name}.syncs"))
                 with open(self.record / "logs" / f"{name}.log", "a") as log:
                     self.running[name] = subprocess.Popen(
-                        [self.builds[name], *self.nodes[name]["command"][1:], *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                        [*self.machines.get(self.nodes[name].get("host"), []), self.builds[name], *self.nodes[name]["command"][1:], *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                         env=environment, start_new_session=True, group=self.group[name],
                     )
 
@@ -309,7 +334,7 @@ class Cluster:
             f"ct original proto-dst {{ {', '.join(map(str, self.ports(called)))} }} {action}"
             for source, target in pairs
             for caller, called, direction in ((source, target, "original"), (target, source, "reply"))
-            if called != "clients" and caller != called
+            if called not in ("clients", *self.gateways) and caller != called
         ]
         began = now()
         self.change_cuts(self.cuts.append, rules)

@@ -10,7 +10,7 @@ import math
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import combinations, pairwise
 from typing import Any
 
 from record import SECOND, Attach, Complaint, Fault, Record, entry_of, place_of
@@ -41,13 +41,15 @@ BEGUN_BATCH = Excuse("it never acked a batch that another had begun", "develop/c
 MADE_UP_ANSWER = Excuse("it made up an answer that it had not heard", "develop/python.md", "python-took-an-error-for-success.md")
 JAVA_SORTS_LATE = Excuse("Java gave out a message of a connection that had ended", "develop/java.md", "java-skipped-messages-at-a-move.md")
 GO_READS_ON = Excuse("Go gave out a message of a connection that had ended", "develop/go.md", "go-read-a-closed-connection.md")
+GO_OLD_RECEIPT = Excuse("Go took a receipt of a connection that had ended for its next send's", "develop/go.md", "go-took-a-closed-connections-receipt.md")
 GO_SEEKS_BACK = Excuse("Go cannot go back by time beyond the ID that it names", "develop/go.md", "go-reader-skipped-after-a-seek-back.md")
-GO_FIRST_ATTACH = Excuse("Go did not repeat a first attach whose connection had ended", "develop/go.md", "Repeat a `Subscribe` or `CreateProducer`")
+GO_FIRST_ATTACH = Excuse("Go did not repeat a first attach whose connection had ended", "develop/go.md", "If `Subscribe` or `CreateProducer` fails, call it again")
 GO_HANGS = Excuse("Go's subscribe never returned, as one partition moved and another failed", "develop/go.md", "go-subscribe-never-returned.md")
 RUST_QUEUE = Excuse("pulsar-rs got its queue again after a broken connection", "develop/rust.md", "pulsar-rs-got-its-queue-twice.md")
 RUST_NAMES = Excuse("pulsar-rs began again, as its reader's names look chosen", "develop/rust.md", "although_its_names_look_chosen")
 RUST_STREAM = Excuse("pulsar-rs ended its stream when one reconnection failed", "develop/rust.md", "pulsar-rs-ends-its-stream.md")
 RUST_CLOSE = Excuse("pulsar-rs never returned from a close, as its queue was full", "develop/rust.md", "pulsar-rs-hangs-in-its-close.md")
+RENAMED_DOUBT = Excuse("librdkafka called a topic unknown whose broker was in doubt", "develop/kafka.md", "librdkafka-took-doubt-for-an-unknown-topic.md")
 EXCUSES = [value for value in globals().values() if isinstance(value, Excuse)]
 
 # Seconds. The clients' default keep-alives take up to 90, and they then back off for up to 60.
@@ -146,13 +148,18 @@ def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
 # Publishing
 
 
-def namesake_in(r: Record, sent: Event) -> Event | None:
-    """The earlier send that a receipt names, if it is of the same session and has the same sequence ID. A broker that took the
-    later one for a resend would have given that receipt twice."""
-    send, topic = r.sends[sent["m"]], r.topic_of(sent)
-    named = next((r.sends.get(got["m"]) for got in r.logs.get(topic, []) if place_of(got["id"]) == place_of(sent["id"])), None)
+def earlier_namesake(r: Record, sent: Event) -> Event | None:
+    """The earlier send that a receipt names, if it is of the same session and has the same sequence ID."""
+    send = r.sends[sent["m"]]
+    named = next((r.sends.get(got["m"]) for got in r.logs.get(r.topic_of(sent), []) if place_of(got["id"]) == place_of(sent["id"])), None)
     if not named or named["t"] >= send["t"] or send.get("seq") is None or any(named.get(key) != send[key] for key in ("a", "s", "seq")):
         return None
+    return named
+
+
+def namesake_in(r: Record, sent: Event) -> Event | None:
+    """A broker that took the later send for a resend would have given that receipt twice."""
+    named, topic = earlier_namesake(r, sent), r.topic_of(sent)
     receipts = (receipt for attach in r.producers if attach.request["topic"] == topic for receipt in attach.of("receipt"))
     return named if sum(entry_of(receipt["id"]) == entry_of(sent["id"]) for receipt in receipts) == 1 else None
 
@@ -166,6 +173,35 @@ def late_receipt(r: Record, sent: Event) -> Excuse | None:
     while named and named["m"] in r.receipts:
         named = namesake_in(r, r.receipts[named["m"]])
     return LATE_RECEIPT if named and named["m"] in timed_out else None
+
+
+def answered_with(r: Record, topic: str, id: list[int]) -> list[tuple[Attach, tuple[int, int]]]:
+    """Each send on the wire whose receipt had this ID: its attach, and what tells its bytes from those of others."""
+    attaches = (attach for attach in r.producers if attach.request["topic"] == topic)
+    pairs = ((attach, send, receipt) for attach in attaches for send, receipt in zip(attach.of("send"), attach.of("receipt")))
+    return [(attach, (send["crc"], send["time"])) for attach, send, receipt in pairs if entry_of(receipt["id"]) == entry_of(id)]
+
+
+def receipt_of_an_ended_connection(r: Record, sent: Event) -> Excuse | None:
+    """The message is stored, and the wire gave it and the one that its receipt names an ID each. That one was resent after its
+    receipt had been sent on a connection that ended, or was in turn completed by a receipt that was a send early."""
+    if sent["e"] != "sent" or sent["m"] not in r.sends or language_of(r, sent) != "go":
+        return None
+    while (own := r.stored(sent["m"])) and (named := earlier_namesake(r, sent)) and named["m"] in r.receipts:
+        told, true = (answered_with(r, r.topic_of(sent), each["id"]) for each in (sent, own))
+        told_bytes, true_bytes = {content for _, content in told}, {content for _, content in true}
+        if len(told_bytes) != 1 or len(true_bytes) != 1 or told_bytes == true_bytes:
+            return None
+        earlier = r.receipts[named["m"]]
+        if place_of(earlier["id"]) == place_of(sent["id"]):
+            was_resent = any(r.ends[old.request["c"]] < new.request["t"] < earlier["t"] for (old, _), (new, _) in combinations(told, 2))
+            return GO_OLD_RECEIPT if was_resent else None
+        sent = earlier
+    return None
+
+
+def wrong_id(r: Record, sent: Event) -> Excuse | None:
+    return late_receipt(r, sent) or receipt_of_an_ended_connection(r, sent)
 
 
 def last_seats(r: Record, topic: str, time: float) -> set[str]:
@@ -338,6 +374,16 @@ def rust_got_its_queue_again(r: Record, got: Event) -> Excuse | None:
         if has_broken and not has_closed and not was_saved:
             return RUST_QUEUE
     return None
+
+
+def renamed_doubt(r: Record, error: Event) -> Excuse | None:
+    """Under a fault, the group has just been asked to try that topic again, and no broker has ever refused it otherwise."""
+    named = re.fullmatch("Subscribed topic not available: (.*): Broker: Unknown topic or partition", error["text"])
+    if not named or error["is_fatal"] or not r.during(error["t"] - OPERATION_TIMEOUT * SECOND, error["t"]):
+        return None
+    refusals = [each for each in r.hauliers if each["e"] == "refusal" and (each["by"], each["topic"]) == (error["by"], named[1])]
+    is_doubt = {each["text"] for each in refusals} == {"Broker: Leader not available"}
+    return RENAMED_DOUBT if is_doubt and any(abs(each["t"] - error["t"]) < SECOND for each in refusals) else None
 
 
 # A subscription that has not caught up at the end

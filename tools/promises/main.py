@@ -114,7 +114,7 @@ def main():
     failing = FAILING_ANSWERS if options.answers_only else FAILING
 
     def one(scenario):
-        folder = records / f"{scenario}-{options.seed}"
+        folder = records / f"{scenario.replace('+', '_')}-{options.seed}"  # In a bucket's URL, a plus would be a space.
         findings = play(os.path.abspath(options.binary), folder, scenario, options.seed, options.minutes * 60, options.earlier) and findings_of(folder)
         is_clean = findings and not has_failed(findings, failing)
         print(f"{folder.name} {'passed' if is_clean else 'FAILED' if findings else 'ERROR: no verdict'}; see {folder}", flush=True)

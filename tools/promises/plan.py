@@ -5,6 +5,7 @@ import random
 
 LANGUAGES = ("java", "python", "go")
 TTL_SECONDS, RETENTION_SECONDS, PARTITIONS = 6, 20, (2, 5)
+SECURED = ("tls", "gateway")
 FEEDS = ("persistent://check/main/plain-*", "persistent://check/main/chunks*")
 
 
@@ -19,7 +20,11 @@ class Plan:
             self.shape["shards"] = 1024  # A deposed owner can give a stale answer only in a shard that nobody is writing to.
         self.settings = ["storage:journal_bytes=33554432", "storage:reserve_bytes=33554432", "storage:repair_after_seconds=5"]
         self.settings += draw([[], ["broker:roll_bytes=2000000"], ["broker:roll_age_seconds=30"], ["broker:roll_bytes=100000"]])
-        self.has_bucket = any(word in scenario for word in ("bucket", "hand-over"))
+        if "gateway" in scenario or "rack" in scenario:
+            self.shape |= dict(storage=6, racks=3)
+        if scenario == "wide":
+            self.shape["storage"] = 40  # A lane calls only its seats and 24 spares.
+        self.has_bucket = any(word in scenario for word in ("bucket", "hand-over", "gateway"))
         if self.has_bucket:
             self.archive()
         self.probes()
@@ -27,7 +32,7 @@ class Plan:
         self.special()
         if scenario.startswith(("known", "self-test")):
             self.known()
-        self.front = scenario if scenario in ("tls", "proxy") else None
+        self.front = scenario if scenario in ("tls", "proxy") else "gateway" if "gateway" in scenario else None
         self.rust()
         self.chunks()
         self.rewinds()

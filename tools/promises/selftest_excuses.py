@@ -357,9 +357,38 @@ def take_a_new_message_for_the_resend_of_one_that_timed_out(r: Record) -> None:
     named.update(TIMEOUT)
 
 
+def shift_gos_receipts(r: Record, has_ended: bool = True) -> tuple[Attach, Event]:
+    """A send had its receipt on an earlier connection too, and the next two are each told the ID of the one before.
+    Returns their attach, and the application's receipt of the second."""
+    acked = (sent for sent in r.by_kind["sent"] if r.actors[sent["a"]].get("client") == "alone" and r.stored(sent["m"]))
+    first = middle(acked)
+    first, second, third = [sent for sent in r.acked_on[r.topic_of(first)] if sent["a"] == first["a"] and sent["t"] >= first["t"]][:3]
+    (attach, _), *_ = excuses.answered_with(r, r.topic_of(first), first["id"])
+    send, receipt = next(pair for pair in zip(attach.of("send"), attach.of("receipt")) if entry_of(pair[1]["id"]) == entry_of(first["id"]))
+    old = [attach.request, attach.request["answer"], send, receipt, *[{"e": "end"}] * has_ended]
+    r.wire[:0] = [event | {"c": -1, "t": attach.request["t"] - 1} for event in old]
+    second["id"], third["id"] = first["id"], second["id"]
+    return attach, second
+
+
+@both_ways(excuses.GO_OLD_RECEIPT, "receipt-id", "id-unique")
+def give_go_a_receipt_twice(r: Record, has_cause: bool) -> None:
+    """Without its cause, the earlier connection has not ended."""
+    shift_gos_receipts(r, has_cause)
+
+
+@doctor("receipt-id", "id-unique")
+def answer_gos_next_send_with_the_id_of_its_resend(r: Record) -> None:
+    attach, second = shift_gos_receipts(r)
+    own = entry_of(r.stored(second["m"])["id"])
+    next(receipt for receipt in attach.of("receipt") if entry_of(receipt["id"]) == own)["id"] = second["id"]
+
+
 def stall_at_a_cold_start(r: Record, fault: str, absent_seats: int, seconds: int = 45) -> None:
-    began = r.phases["load"] + 9 * SECOND
-    seats = sorted(excuses.last_seats(r, next(topic for topic, kind in r.topics.items() if kind == "probe"), began))
+    """It begins once the probe has had a receipt, however late that came."""
+    probe = next(topic for topic, kind in r.topics.items() if kind == "probe")
+    began = next(sent["t"] for sent in r.acked_on[probe] if len(r.synced[sent["m"]]) in (2, 3)) + 1
+    seats = sorted(excuses.last_seats(r, probe, began))
     keep_only(r, "none")
     add_fault(r, fault, began, began + seconds * SECOND, nodes=seats[:absent_seats])
     hold_up(r, began, 45)
@@ -523,10 +552,21 @@ def stall_a_key(r: Record, has_cause: bool) -> None:
     r.wire.insert(attach.request["answer"]["i"] + 1, message | ({"bits": "2"} if has_cause else {}))
 
 
+def add_a_sound_feed_consumer_of_gos(r: Record) -> Event:
+    """The record's own may have hung. This one has a subscription of its own, and has got what the best served client has."""
+    models = (actor for actor in r.feed_actors.values() if actor["topic"] == FEEDS[1])
+    model = max(models, key=lambda actor: len(first_deliveries(r, actor["subscription"])))
+    actor = model | {"name": "C-go-planted", "language": "go", "subscription": "planted"}
+    r.fed += [event | {"a": actor["name"]} for event in r.fed if event["a"] == model["name"]]
+    r.plan["feed_actors"].append(actor)
+    r.feed_actors[actor["name"]] = actor
+    return actor
+
+
 def hang_go_on_a_feed(r: Record, ended: tuple[int, ...] = (-1, -2), kept: tuple[str, ...] = ("early", "last")) -> int:
     """Go's only consumer of a feed subscribes anew in place of taking its last message, and is never heard of again. It is answered
     on the connection -1, and not on -2. Returns the time."""
-    actor = next(actor for actor in r.feed_actors.values() if actor["language"] == "go" and actor["topic"] == FEEDS[1])
+    actor = add_a_sound_feed_consumer_of_gos(r)
     got = [got for got in first_deliveries(r, actor["subscription"]).values() if got["m"] in r.receipts][-1]
     r.fed[:] = [event for event in r.fed if event["a"] != got["a"] or event["t"] < got["t"]] + [{"a": got["a"], "s": 999, "e": "open", "t": got["t"]}]
     add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)

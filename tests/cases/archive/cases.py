@@ -116,12 +116,18 @@ def history_is_read_and_sought(folder):
         return read == list(range(len(times))), f"the slowest seek took {slowest:.2f} s, and one reader got {speed:.0f} MB/s"
 
 
-def feed_is_fetched_once(folder):
+def feeds_take_turns(folder):
+    """The same on a lane so small that its cache has the rows of only a few of the feed's partitions."""
+    return feed_is_fetched_once(folder, 800, 16, f"memory_bytes={256 << 20}")
+
+
+def feed_is_fetched_once(folder, megabytes=200, shards=2, *more):
     """A service starts when all of its backlog is in the bucket alone, in generations that the lane's cache cannot hold. It
     reports the speed, and judges the bytes."""
-    megabytes, shards, size = (int(os.environ.get(name, usual)) for name, usual in [("MB", 200), ("SHARDS", 2), ("SIZE", 1000)])
+    usual = {"MB": megabytes, "SHARDS": shards, "SIZE": 1000}
+    megabytes, shards, size = (int(os.environ.get(name, value)) for name, value in usual.items())
     with Bucket(Path(folder, "s3")) as bucket:
-        settings = f"bucket={bucket.url}", "bucket_seconds=3600", "generations_on_disk=0"
+        settings = f"bucket={bucket.url}", "bucket_seconds=3600", "generations_on_disk=0", *more
         shape = {"meta": 1, "storage": 3, "brokers": 1, "shards": shards, "threads": 1}
         with Cluster(Path(folder, "cluster"), 7000, *(f"broker:{each}" for each in settings), **shape) as cluster:
             cluster.up()
@@ -129,7 +135,7 @@ def feed_is_fetched_once(folder):
             client = pulsar.Client(cluster.url, logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
             client.subscribe("public/default/v-*", "billing", initial_position=pulsar.InitialPosition.Earliest).close()
             count = megabytes * 10**6 // size
-            fleet = "--topics", 1000 * shards, "--topic-prefix", "v", "--message-bytes", size, "--no-subscriptions"
+            fleet = "--topics", min(1000 * shards, 4000), "--topic-prefix", "v", "--message-bytes", size, "--no-subscriptions"
             require(cluster.load(*fleet, "--backlog-mb", megabytes, "--rate", 1, "--duration", 1).wait() == 0, "the fleet could not publish")
             config = cluster.folder / "broker-0/config.toml"
             config.write_text(config.read_text().replace("bucket_seconds = 3600", "bucket_seconds = 2"))
@@ -231,6 +237,7 @@ CASES = by_name(
     uploader_is_killed,
     history_is_read_and_sought,
     feed_is_fetched_once,
+    feeds_take_turns,
     lost_node_has_no_history_to_repair,
     retention_empties_the_bucket,
     full_disks_give_up_what_is_archived,

@@ -17,8 +17,9 @@ import policies
 import pulsar
 import quiet
 import stores
+import wide
 from disaster import JAVA, site_lost_under_load
-from harness import CONTROL, by_name, require, wait_until
+from harness import CONTROL, by_name, ledgerline, require, wait_until
 from members import EARLIEST, stock_client
 from pulsar.schema import StringSchema
 from sites import Site, directory_bucket, id_of, send, unacked, verdict
@@ -142,6 +143,24 @@ def delete_until_marked(site, topic, packs):
 
     require(wait_until(is_any_marked, 120, 0.01), "nothing has expired")
     client.close()
+
+
+def restore_starts_only_what_does_not_run(folder):
+    """The members and storage nodes have been started without `cluster up`, as those of a standby may be."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
+        old.up()
+        sent = old.publish([("van", "0")], 60)
+        old.await_backup()
+        old.destroy()
+        new.up("meta", "storage")
+        try:
+            is_done, said = ledgerline("cluster", "restore", "--from", bucket, "--dir", new.folder, "--promote", "--yes", seconds=180)
+            if not is_done:
+                return False, said
+            return verdict(left=(said.count("is left as it is"), 4), kept=(unacked(stock_client(new.url), "van", "all"), sent))
+        finally:
+            ledgerline("cluster", "down", "--dir", new.folder, seconds=120)
 
 
 def successor_deletes_what_it_has_inherited(folder):
@@ -488,12 +507,13 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | by_name(
+CASES = beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | wide.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,
     rehearsal_outlasts_the_originals_retention,
     successor_deletes_what_it_has_inherited,
+    restore_starts_only_what_does_not_run,
     promotion_stops_the_old_site,
     hand_over_loses_nothing,
     hand_over_through_faults,

@@ -11,13 +11,18 @@ from sites import Site, directory_bucket, verdict
 SMALL = {"shards": 1, "brokers": 1}
 
 
+def mark_of(message):
+    """What a pack shows of a message. Compression may take its first letters for the end of something that it has seen."""
+    return message[1][4:].encode()
+
+
 def pack_with(folder, message):
     packs = [pack for pack in folder.glob("bucket/**/*.pack-*") if "#" not in pack.name]
-    return next((pack for pack in packs if message[1].encode() in pack.read_bytes()), None)
+    return next((pack for pack in packs if mark_of(message) in pack.read_bytes()), None)
 
 
 def archive(site, folder, count, topic="van"):
-    """Publishes messages, each into a generation of its own. Compression leaves their texts as they are."""
+    """Publishes messages, each into a generation of its own. Their texts are random, so they cannot be compressed."""
     sent = []
     for _ in range(count):
         sent.extend(site.publish([(topic, "".join(random.sample(string.ascii_letters, 24)))], 60))
@@ -29,7 +34,7 @@ def archive(site, folder, count, topic="van"):
 def flip_a_bit(folder, message):
     pack = pack_with(folder, message)
     data = bytearray(pack.read_bytes())
-    data[data.index(message[1].encode())] ^= not CONTROL
+    data[data.index(mark_of(message))] ^= not CONTROL
     pack.write_bytes(data)
 
 

@@ -15,12 +15,12 @@ DELAY_SECONDS = 0.03
 
 
 class Bucket:
-    def __init__(self, folder):
+    def __init__(self, folder, host="127.0.0.1"):
         self.server = subprocess.Popen([SERVER, folder], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         url, _, self.port = self.server.stdout.readline().strip().rpartition(":")
         require(url, "the S3 server did not start")
-        listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
-        self.url = f"{url}:{listener.getsockname()[1]}"
+        listener = socket.create_server((host, 0), backlog=1024)
+        self.url = f"{url.replace('127.0.0.1', host)}:{listener.getsockname()[1]}"
         # Every connection is closed as soon as it is used.
         self.is_down = False
         # A request whose first line has these bytes is swallowed, with the rest of its connection.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import json
 import os
 import select
 import signal
@@ -13,7 +14,7 @@ from collections import namedtuple
 from pathlib import Path
 
 from firewall import Firewall
-from harness import PROCESSES, PROGRAMS, Cluster, require, wait_until
+from harness import PROCESSES, PROGRAMS, Cluster, ledgerline, require, wait_until
 
 HERE = Path(__file__).parent
 CLIENTS = {
@@ -50,6 +51,12 @@ class Traffic:
         is_flowing = lambda: time.sleep(2) or self.ask().seconds < 1.5
         require(wait_until(is_flowing, 60), f"the {self.client} client's messages do not flow in the healthy cluster")
         return self
+
+    def addresses(self, *flags):
+        """The addresses at which the command line shows the Python client's consumers."""
+        answers = [ledgerline("topics", "stats", f"python-{index}", "--json", *flags) for index in range(self.topics)]
+        require(all(is_done for is_done, _ in answers), f"there are no statistics: {answers}")
+        return {it["address"] for _, text in answers for it in json.loads(text)["subscriptions"]["billing"]["consumers"]}
 
     def watch(self, limit, least=15):
         """Waits for `least` seconds, and then until no topic is stalled or `limit` have passed."""

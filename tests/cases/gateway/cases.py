@@ -15,7 +15,7 @@ import time
 import wire
 from harness import CONTROL, PROCESSES, by_name, http, require, wait_until
 from machines import BRIDGE, BROKERS, CLIENT, GATEWAY, Site
-from network import HERE
+from network import HERE, Traffic
 from trucks import Truck
 
 SECONDS = 300
@@ -209,7 +209,19 @@ def behind_a_firewall(folder):
         return site.metric("gateway_kernel", "gateway") == 0, "a message has passed through the gateway's relay"
 
 
+def relay_names_its_clients(folder):
+    """The brokers list the gateway among their proxies. Devices get the header too, and HTTP, which would refuse it, does not."""
+    with Site(folder, RELAYING, f'broker:proxies=["{GATEWAY}"]', is_secured=False, **{"mqtt-port": 1883}) as site:
+        site.up()
+        require(wait_until(lambda: site.metric("gateway_brokers", "gateway") == len(BROKERS), 60), "the gateway lacks a broker")
+        traffic = Traffic(site, prefix=site.machines[CLIENT].prefix)
+        traffic.ask()
+        Truck("truck-1", host=GATEWAY)
+        shown = traffic.addresses("--url", f"http://{GATEWAY}:{site.nodes['gateway-0']['ports'][-2]}")
+        return shown == {CLIENT}, f"the consumers were shown at {sorted(shown)}"
+
+
 CASES = by_name(
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
-    standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall,
+    standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall, relay_names_its_clients,
 )

@@ -78,4 +78,25 @@ def a_deleted_topics_offset_stays_void_after_a_rebuild(folder):
         return value == b"new-0", f"the group begins with {value}"
 
 
-ALL = (a_topic_is_created_changed_and_deleted, a_deleted_topics_offset_stays_void_after_a_rebuild)
+def deleted_records_leave_the_disks(folder):
+    """The namespace has no retention, so nothing else would take them."""
+    with depot(folder, 1, "broker:roll_bytes=2000") as cluster:
+        for number in range(20):
+            send(cluster, "scans", [{"value": bytes([number]) * 1000}])
+
+        def stored():
+            return cluster.must("GET", "persistent/public/default/scans/stats")["storageSize"]
+
+        def ledgers():
+            return len(cluster.must("GET", "persistent/public/default/scans/internalStats")["ledgers"])
+
+        before, client = (stored(), ledgers()), admin_of(cluster)
+        low = next(iter(client.delete_records([TopicPartition("scans", 0, 15)]).values())).result(PATIENCE).low_watermark
+        is_freed = wait_until(lambda: stored() < before[0] and ledgers() < before[1], PATIENCE)
+        cluster.kill("broker")
+        cluster.up()
+        kept = [record.offset() for record in read(cluster, "scans")]
+        return low == 15 and is_freed and kept == list(range(15, 20)), f"it begins at {low}; {kept} are kept; the bytes and ledgers go from {before} to {stored(), ledgers()}"
+
+
+ALL = (a_topic_is_created_changed_and_deleted, deleted_records_leave_the_disks, a_deleted_topics_offset_stays_void_after_a_rebuild)

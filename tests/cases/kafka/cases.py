@@ -2,11 +2,14 @@
 
 import contextlib
 import json
+import signal
 from collections import defaultdict
 
 import admins
 import crossings
 import ecosystem
+import holds
+import moves
 import pulsar
 from harness import CONTROL, by_name, require, wait_until
 from librdkafka import KafkaError, KafkaException, Producer, TopicPartition
@@ -69,6 +72,31 @@ def through_kills(client):
             return not faults, f"{len(producer.records)} records; {faults or 'no fault'}"
 
     case.__name__ = f"{client}-through-kills"
+    return case
+
+
+def goes_on_when_forgotten(client):
+    def case(folder):
+        """A topic that is made anew while its producer stands still knows as little of it as after a week of silence."""
+        with depot(folder) as cluster:
+            create(cluster, "scans", 1)
+            producer = Program(cluster, client, "produce", "scans", "none")
+            producer.await_more(500)
+            producer.process.send_signal(signal.SIGSTOP)
+            old = read(cluster, "scans")
+            if not CONTROL:
+                cluster.must("DELETE", "persistent/public/default/scans/partitions?force=true")
+                create(cluster, "scans", 1)
+            producer.process.send_signal(signal.SIGCONT)
+            is_going = wait_until(lambda: len(producer.records) > len(old) + 2000, PATIENCE)
+            if not is_going:
+                return False, f"it is stuck at {len(producer.records)} records: {producer.failures[:1]}"
+            producer.finish()
+            new = [int(record.value()) for record in read(cluster, "scans")]
+            is_right = new == list(range(new[0], len(producer.records))) and not producer.failures
+            return is_right, f"of {len(producer.records)} records, {len(new)} from {new[0]} on are in the new topic; {producer.failures[:1]}"
+
+    case.__name__ = f"{client}-goes-on-when-forgotten"
     return case
 
 
@@ -173,6 +201,7 @@ def refusals_are_clear(folder):
 
 CASES = by_name(
     *map(through_kills, CLIENTS),
+    *map(goes_on_when_forgotten, CLIENTS),
     every_codec,
     three_clients_share_a_topic,
     a_group_holds_retention,
@@ -181,4 +210,6 @@ CASES = by_name(
     *admins.ALL,
     *crossings.ALL,
     *ecosystem.ALL,
+    *holds.ALL,
+    *moves.ALL,
 )

@@ -1,11 +1,16 @@
 """Kafka's own programs: Connect, MirrorMaker, Streams and the tool for groups."""
 
+import contextlib
 import urllib.request
+from pathlib import Path
+from types import SimpleNamespace
 
 from harness import CONTROL, PROCESSES, http, require, wait_until
-from trips import JAVA, PATIENCE, create, depot, read, send
+from librdkafka import TopicPartition
+from trips import JAVA, PATIENCE, admin_of, consumer_of, create, depot, read, send
 
 COUNT = 300
+MANUAL = Path(__file__).resolve().parents[3] / "docs/operate/from-kafka.md"
 WORKER = "http://127.0.0.1:8083/connectors"
 
 
@@ -14,8 +19,8 @@ def start(cluster, main, *arguments):
         return PROCESSES.start([*JAVA, main, *arguments], stdout=log, stderr=log)
 
 
-def properties(cluster, settings):
-    path = cluster.folder / "worker.properties"
+def properties(cluster, settings, name="worker"):
+    path = cluster.folder / f"{name}.properties"
     path.write_text("".join(f"{name}={value}\n" for name, value in {**settings, "plugin.discovery": "service_load"}.items()))
     return path
 
@@ -77,6 +82,50 @@ def mirror_maker_copies_through_kills(folder):
         return copied == lines(0, 2 * COUNT), f"{len(copied)} records of {2 * COUNT} are copied"
 
 
+def start_kafka(cluster):
+    """One server of Kafka itself. What this returns can stand for a cluster where only its address is needed."""
+    settings = {"process.roles": "broker,controller", "node.id": 0, "controller.quorum.voters": "0@127.0.0.1:9093", "log.dirs": cluster.folder / "kafka"}
+    settings |= {"listeners": "PLAINTEXT://127.0.0.1:9092,CONTROLLER://127.0.0.1:9093", "controller.listener.names": "CONTROLLER"}
+    settings |= {"offsets.topic.replication.factor": 1, "offsets.topic.num.partitions": 1, "num.partitions": 3}
+    path = properties(cluster, settings, "kafka")
+    start(cluster, "kafka.tools.StorageTool", "format", "-t", "cGVlcnNwZWVyc3BlZXJzMQ", "-c", path).wait(PATIENCE)
+    start(cluster, "kafka.Kafka", path)
+    return SimpleNamespace(brokers="127.0.0.1:9092")
+
+
+def moving_in_by_the_manual(folder):
+    """MirrorMaker, with the manual's settings, brings a topic and a group over from Kafka itself while brokers are killed."""
+
+    def contents(source):
+        records = read(source, "scans", partitions=3)
+        return sorted((it.partition(), it.offset(), it.key(), it.value(), it.headers(), it.timestamp()) for it in records) if isinstance(records, list) else []
+
+    def offsets(source):
+        with contextlib.closing(consumer_of(source, "billing")) as consumer:
+            return [it.offset for it in consumer.committed([TopicPartition("scans", index) for index in range(3)], PATIENCE)]
+
+    def fill(first, end):
+        send(old, "scans", [{"key": line, "value": line, "headers": {"truck": line}} for line in lines(first, end)])
+
+    with depot(folder, 2, "broker:kafka=true") as cluster:
+        old = start_kafka(cluster)
+        fill(0, COUNT)
+        text = MANUAL.read_text().split("```properties")[1].split("```")[0].replace("kafka1:9092", old.brokers).replace("ledgerline1:6650", cluster.brokers)
+        settings = dict(line.split("=") for line in text.splitlines() if line and not line.startswith("#"))
+        # This Kafka has only one server.
+        settings |= {"offset-syncs.topic.replication.factor": 1, **{f"old.{part}.storage.replication.factor": 1 for part in ("config", "offset", "status")}}
+        start(cluster, "org.apache.kafka.connect.mirror.MirrorMaker", properties(cluster, settings))
+        require(wait_until(lambda: len(values(cluster, "scans", 3)) >= COUNT, 2 * PATIENCE, 1), "nothing is copied")
+        kill_each_broker(cluster)
+        fill(COUNT, 2 * COUNT)
+        ends = [sum(record[0] == index for record in contents(old)) for index in range(3)]
+        with contextlib.closing(consumer_of(old, "billing")) as consumer:
+            consumer.commit(offsets=[TopicPartition("scans", index, end) for index, end in enumerate(ends)], asynchronous=False)
+        wait_until(lambda: offsets(cluster) == ends, 2 * PATIENCE, 1)
+        is_same, moved = contents(cluster) == contents(old), offsets(cluster)
+        return is_same and moved == ends, f"the records are the same: {is_same}; the group's offsets {ends} have become {moved}"
+
+
 def streams_counts_through_kills(folder):
     """The job then begins again without its state, and restores that from its changelog."""
     with depot(folder, 2) as cluster:
@@ -93,7 +142,9 @@ def streams_counts_through_kills(folder):
                 job.terminate()
                 job.wait(PATIENCE)
                 job = start(cluster, "Tally", cluster.brokers, cluster.folder / "second")
-        return totals == [str(step * COUNT) for step in (1, 2, 3)], f"the totals are {totals}"
+        between = next(name for name in admin_of(cluster).list_topics(timeout=PATIENCE).topics if name.endswith("-repartition"))
+        is_purged = wait_until(lambda: len(read(cluster, between, partitions=3)) <= 2 * COUNT, PATIENCE, 1)
+        return totals == [str(step * COUNT) for step in (1, 2, 3)] and is_purged, f"the totals are {totals}; the repartition topic is purged: {is_purged}"
 
 
 def the_tool_for_groups_resets_and_shows_a_lag(folder):
@@ -110,4 +161,4 @@ def the_tool_for_groups_resets_and_shows_a_lag(folder):
         return is_shown and "billing" in tool("--list").split(), f"the lag is shown: {is_shown}" + ("" if is_shown else f"; {reset} {described}")
 
 
-ALL = connect_copies_through_kills, mirror_maker_copies_through_kills, streams_counts_through_kills, the_tool_for_groups_resets_and_shows_a_lag
+ALL = connect_copies_through_kills, mirror_maker_copies_through_kills, moving_in_by_the_manual, streams_counts_through_kills, the_tool_for_groups_resets_and_shows_a_lag

@@ -39,6 +39,38 @@ def copies_grow_without_rereading(folder):
         )
 
 
+def copy_is_resumed_after_a_restart(folder):
+    """Two of three storage nodes restart in turn, and topics are made while each is down. Then etcd is rebuilt from those two."""
+    count = 200 if CONTROL else 5_000
+    with Cluster(folder, brokers=1, storage=3, meta=1, shards=16) as cluster:
+        cluster.up()
+        attach_to_new_topics(cluster, count, "v" * 200)
+        restarted, other, sent = cluster.names("storage")[:2], cluster.names("storage")[2], 0
+        for name in restarted:
+            # A node goes on from its last write, which etcd must still remember.
+            cluster.must("PUT", f"persistent/public/default/gone-{name}")
+            saved = cluster.data(name) / "catalogue"
+            require(wait_until(lambda saved=saved, name=name: f"gone-{name}".encode() in saved.read_bytes(), 60), "not saved")
+            cluster.kill(name)
+            cluster.must("PUT", f"persistent/public/default/new-{name}")
+            cluster.must("DELETE", f"persistent/public/default/gone-{name}")
+            before = etcd_total(cluster, "etcd_network_client_grpc_sent_bytes_total")
+            cluster.up(name)
+            page = lambda name=name: http(cluster.nodes[name]["metrics_url"])[1]
+            require(wait_until(lambda page=page: "\nledgerline_storage_caught_up 1" in page(), 60), "it has not caught up")
+            sent = max(sent, etcd_total(cluster, "etcd_network_client_grpc_sent_bytes_total") - before)
+        cluster.kill(other)
+        (cluster.data(other) / "catalogue").unlink()
+        require(*cluster.rebuild_etcd())
+        cluster.up("broker")
+        listed = [name.rpartition("/")[2] for name in cluster.must("GET", "persistent/public/default")]
+        others = sorted(name for name in listed if not name.startswith("v"))
+        is_whole = len(listed) == count + 2 and others == [f"new-{name}" for name in restarted]
+        return is_whole and (CONTROL or sent < count * 100), (
+            f"etcd sent {sent:.0f} bytes at a restart, and after its rebuild {len(listed)} topics are listed, with {others}"
+        )
+
+
 def namespace_goes_by_shard(folder):
     """A namespace of many topics is deleted by force. A few have records of their own, and its neighbour's name begins alike."""
     count, names = 20 if CONTROL else 3000, ["t/n/v-1", "t/n/v-2", "t/n/v-3", "t/n/parts-partition-1", "t/nn/v-1"]
@@ -69,7 +101,7 @@ def namespace_goes_by_shard(folder):
 
 
 def fleet_comes_online(folder):
-    """TOPICS producers ask BROKERS for new topics at once, which must never stall. It prints what that and their deletion cost."""
+    """TOPICS producers ask BROKERS for new topics at once, which must never stall. Its log has the progress, and its verdict the costs."""
     count, brokers = int(os.environ.get("TOPICS", "1000" if CONTROL else "300000")), os.environ.get("BROKERS", "6")
     with Cluster(folder, brokers=brokers, storage=6, meta=3, racks=3) as cluster:
         cluster.up()
@@ -89,13 +121,15 @@ def fleet_comes_online(folder):
         is_online = lambda: "running for" in log.read_text()
         while not is_online():
             so_far = attached()
+            print(f"{time.monotonic() - began[0]:.0f} s: {so_far} attached", flush=True)
             if not wait_until(lambda so_far=so_far: attached() > so_far or is_online(), 30, every=0.05):
                 return False, f"attaches have stopped at {so_far} of {count}"
         attaching = cost(began)
+        print(f"All attached at {attaching}", flush=True)
         require(wait_until(lambda: load.poll() is not None, 120) and load.returncode == 0, "the load failed")
         began = clock()
         cluster.must("DELETE", "namespaces/t/n?force=true", timeout=200)
         return True, f"{count} topics attached at {attaching}, and were deleted at {cost(began)}"
 
 
-CASES = (copies_grow_without_rereading, namespace_goes_by_shard, fleet_comes_online)
+CASES = (copies_grow_without_rereading, copy_is_resumed_after_a_restart, namespace_goes_by_shard, fleet_comes_online)

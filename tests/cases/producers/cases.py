@@ -413,6 +413,54 @@ for version in "0.15.1", "0.16.0", "0.17.0":
         case(function)
 
 
+@case
+def go_takes_a_closed_connections_receipt(stage):
+    """The thread that reads a connection stalls with a receipt in its buffer, and wakes after that message has been resent."""
+    network = stage.start(behind_network=True)
+    client = stage.client("go")
+    client.do("create", "p", topic=TOPIC)
+    client.do("create", "bystander", topic=f"{TOPIC}-other")
+    receipts, lost_sends = [], []
+
+    def note(kind, fields):
+        if kind == wire.SEND_RECEIPT and fields[1] == 1:
+            receipts.append(":".join(str(wire.decode(fields[3])[part]) for part in (1, 2)))
+        return True
+
+    def send(index, **options):
+        client.do("send", "p", first=index, sequence=7 + index * CONTROL, **options)
+
+    def await_ack(index):
+        require(wait_until(lambda: f"p:{index}" in client.acked, 60, 0.01), f"p:{index} was not acknowledged")
+
+    # The receipts of p:1 and p:2 arrive while the thread stalls, so it reads them at once.
+    network.passes = note
+    send(0, stall=1)
+    await_ack(0)
+    send(1, stall=1)
+    send(2)
+    require(wait_until(lambda: len(receipts) == 3, 60, 0.01), "the broker did not answer")
+    time.sleep(0.5)
+    client.do("resume", "p")
+    await_ack(1)
+    # Only a write that fails can tell the client that its connection has ended.
+    network.cut(then=note)
+    client.do("send", "bystander", count=20, gap=20)
+    await_ack(2)
+    expect(receipts == [client.acked[f"p:{index}"] for index in (0, 1, 2, 2)], f"the broker's receipts were {receipts}")
+
+    network.passes = lambda kind, fields: lost_sends.append(1) if kind == wire.SEND and fields[1] == 1 else note(kind, fields)
+    send(3)
+    require(wait_until(lambda: lost_sends, 60, 0.01), "p:3 was not sent")
+    client.do("resume", "p")
+    wait_until(lambda: "p:3" in client.acked, 5, 0.01)
+    expect(len(receipts) == 4, "the broker answered a send that never reached it")
+    expect(client.acked.get("p:3") != receipts[2], "Go gave p:3, which never reached the broker, the ID of p:2")
+    network.cut()
+    await_ack(3)
+    return expect_all_read([label for label in client.acked if label.startswith("p:")], stage.read())
+
+
 # Go producers that never work again
 
 

@@ -3,6 +3,7 @@
 A line for a client is `VERB ID [KEY=VALUE...]`. The verbs are `create`, `send`, `close` and `read`. A client answers each
 line with `done ID ...` or `refused ID ...`, each message with `acked LABEL LEDGER:ENTRY` or `failed LABEL ...`, and
 prints `got ID LABELS` for each message that it reads. A message's label is `ID:INDEX`, and its payload repeats that.
+In Go, the callback of a `send` with `stall=1` waits for a `resume`.
 """
 
 import contextlib

@@ -13,6 +13,7 @@ import ssl
 import subprocess
 import time
 
+import headers
 import names
 from harness import CONTROL, PROCESSES, by_name, http, ledgerline, require, wait_until
 from network import CLIENTS, Stage, Traffic
@@ -56,7 +57,7 @@ def judge(stage, clients, least=STALL_SECONDS_MAX):
 
 
 @contextlib.contextmanager
-def behind_the_proxy(folder, unresolved=None):
+def behind_the_proxy(folder, unresolved=None, names_clients=False):
     """The brokers are set up as the installation guide says. While the proxy starts, the name `unresolved` is unknown."""
     name_hosts(folder, without=unresolved)
     (folder / "nsswitch.conf").write_text("hosts: files\n")
@@ -68,10 +69,13 @@ def behind_the_proxy(folder, unresolved=None):
     token = ledgerline("security", "token", "--dir", vault, "--subject", "cases", "--allow", "*=produce,consume,admin")[1]
     os.environ.update(TOKEN=token, AUTHORITY=str(vault / "client/authority.pem"), SSL_CERT_FILE=str(vault / "client/authority.pem"))
     shipped = names.SHIPPED.read_text().replace("/etc/ledgerline/authority.pem", os.environ["AUTHORITY"])
+    if names_clients:
+        shipped = shipped.replace("# default-server send-proxy-v2", f"default-server send-proxy-v2\n    source {ADDRESSES['proxy']}")
+    settings = [f'broker:proxies=["{ADDRESSES["proxy"]}"]'] * names_clients
     # Here the proxy shares a machine with the doors.
     (folder / "haproxy.cfg").write_text(shipped.replace("bind :", "bind proxy:"))
 
-    with Stage(folder, storage=3, brokers=3, threads=2, credentials=vault) as stage, open(folder / "haproxy.log", "w") as log:
+    with Stage(folder, *settings, storage=3, brokers=3, threads=2, credentials=vault) as stage, open(folder / "haproxy.log", "w") as log:
         for number, name in enumerate(stage.names("broker"), 1):
             host, config = f"broker{number}", stage.folder / name / "config.toml"
             address = ADDRESSES[host]
@@ -232,6 +236,16 @@ def flooded_http_port(folder):
     return under_a_flood(folder, (ADDRESSES["broker1"], HTTP_PORT))
 
 
+def clients_own_addresses(folder):
+    """The proxy names its client before TLS begins. Doors hand some of its connections over, and relay the others."""
+    with behind_the_proxy(folder, names_clients=not CONTROL) as stage:
+        traffic = Traffic(stage, url=URL)
+        traffic.ask()
+        os.environ.update(LEDGERLINE_CREDENTIALS=str(folder / "vault/client"), LEDGERLINE_TOKEN=os.environ["TOKEN"])
+        shown = traffic.addresses("--url", f"https://broker1:{HTTP_PORT}")
+        return shown == {ADDRESSES["localhost"]}, f"the consumers were shown at {sorted(shown)}"
+
+
 def forwarded_standalone(folder):
     """As in a container, standalone is not told the address or the port by which its clients reach it."""
     with Stage(folder) as stage, open(folder / "standalone.log", "w") as log:
@@ -246,4 +260,5 @@ def forwarded_standalone(folder):
 CASES = by_name(
     silent_broker, frozen_broker, stopped_broker, frozen_broker_after_a_reload, without_etcd, unresolved_name, one_host, flooded_port,
     flooded_http_port, forwarded_standalone, cut_off_door, go_behind_a_cut_off_door, go_behind_a_dead_door, *names.CASES,
+    clients_own_addresses, *headers.CASES,
 )

@@ -225,6 +225,15 @@ def last_of_its_rack(folder):
         return is_drained and verifies(stage) and "only two racks" in operate(stage, "cluster verify")[1], said
 
 
+def new_nodes_catch_up(folder):
+    """Each node of a new cluster says that it has caught up, also one that at first expected to keep a copy of the catalogue."""
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=24, racks=3) as stage:
+        stage.up()
+        urls = {name: stage.nodes[name]["ready_url"].replace("/ready", "/caught-up") for name in stage.names("storage")}
+        behind = lambda: [name for name, url in urls.items() if http(url)[0] != 200]
+        return wait_until(lambda: not behind(), 120, every=1), f"the nodes that have not caught up are {behind()}"
+
+
 def after_a_lost_rack(folder, roles, *restarted, waits=True):
     """The cluster has outlived a rack's nodes of these `roles`. Then some members of etcd restart, and the broker."""
     with Stage(folder, SMALL_JOURNAL, brokers=1, storage=6, meta=3, racks=3) as stage:
@@ -321,7 +330,7 @@ def joined_just_before_etcd_is_lost(folder):
 
 
 CASES = by_name(
-    joined_just_before_etcd_is_lost,
+    joined_just_before_etcd_is_lost, new_nodes_catch_up,
     after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
     own_zone, lost_at_a_cold_start, lost_with_its_member, lost_just_before_a_member_restarts, lost_before_both_members_restart, wide_drain,
 )

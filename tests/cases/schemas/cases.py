@@ -20,7 +20,7 @@ from members import Cluster, small_cluster, stock_client
 from pairs import OTHER, Generator, Schema, places, stem
 from pulsar.schema import AvroSchema
 from wire import encode
-from without_etcd import consumer_without_etcd, python_asks_only_a_cut_off_broker, version_from_another_broker
+from without_etcd import consumer_without_etcd, python_asks_only_a_cut_off_broker, schema_at_a_shut_door, version_from_another_broker
 
 Verdict = tuple[bool, str]
 PAIRS = int(os.environ.get("PAIRS", "600"))
@@ -228,6 +228,7 @@ CASES = by_name(
     many_event_types,
     enforced_policies,
     consumer_without_etcd,
+    schema_at_a_shut_door,
     version_from_another_broker,
     python_asks_only_a_cut_off_broker,
 )

@@ -5,12 +5,14 @@ from pathlib import Path
 
 import pulsar
 from firewall import Firewall
-from harness import CONTROL
+from harness import CONTROL, require, wait_until
 from members import EARLIEST, Cluster, small_cluster, stock_client
 from pulsar.schema import AvroSchema
-from wire import GET_SCHEMA, Connection, decode, frame
+from wire import GET_SCHEMA, Connection, Refused, decode, frame
 
 SOURCE, FEED = "persistent://public/default/truck-1", "persistent://public/default/truck-*"
+# Among a broker's ports.
+DOOR = -2
 
 
 def scan(*fields: str) -> dict:
@@ -21,9 +23,9 @@ def avro(*fields: str) -> AvroSchema:
     return AvroSchema(None, schema_definition=scan(*fields))
 
 
-def fields_told_by(cluster: Cluster, broker: str, topic: str, version: int | None) -> list[str] | str:
-    """Asks once, as Java does."""
-    with Connection(cluster.nodes[broker]["ports"][0]) as connection:
+def fields_told_by(cluster: Cluster, broker: str, topic: str, version: int | None, port: int = 0) -> list[str] | str:
+    """Asks once, as Java does, at the broker's port with this index."""
+    with Connection(cluster.nodes[broker]["ports"][port]) as connection:
         connection.write(frame(GET_SCHEMA, (1, 1), (2, topic), (3, None if version is None else version.to_bytes(8))))
         answer = connection.read(60).fields
     return [field["name"] for field in json.loads(decode(answer[4])[3])["fields"]] if 4 in answer else f"refused: {answer}"
@@ -64,6 +66,32 @@ def version_from_another_broker(folder: Path) -> tuple[bool, str]:
             firewall.cut(["broker-1"], ["meta"])
         cluster.must("POST", "schemas/public/default/a%20b%26c/schema", {"type": "AVRO", "schema": json.dumps(scan("axles"))})
         told = fields_told_by(cluster, "broker-1", "persistent://public/default/a b&c", 0)
+        return told == ["axles"], f"it tells {told}"
+
+
+def schema_at_a_shut_door(folder: Path) -> tuple[bool, str]:
+    """A broker is cut off, so its door hangs up on lookups. Java asks only one door for a schema, and this must give it."""
+    cluster = Cluster(folder, meta=1, storage=3, brokers=2, shards=8, doors=True)
+
+    def hangs_up() -> bool:
+        try:
+            with Connection(cluster.nodes["broker-1"]["ports"][DOOR]) as connection:
+                connection.lookup(SOURCE)
+        except (ConnectionError, Refused, TimeoutError) as error:
+            return isinstance(error, ConnectionError)
+        return False
+
+    with Firewall(cluster) as firewall, cluster:
+        cluster.up()
+        cluster.must("POST", "schemas/public/default/truck-1/schema", {"type": "AVRO", "schema": json.dumps(scan("axles"))})
+        require(fields_told_by(cluster, "broker-1", SOURCE, 0, DOOR) == ["axles"], "the healthy broker does not tell the schema")
+        if not CONTROL:
+            firewall.cut(["broker-1"], ["meta", "storage", "broker-0"])
+            require(wait_until(hangs_up, 60), "the door was not shut")
+        try:
+            told = fields_told_by(cluster, "broker-1", SOURCE, None, DOOR)
+        except ConnectionError:
+            return False, "the door hangs up"
         return told == ["axles"], f"it tells {told}"
 
 

@@ -107,6 +107,39 @@ def retired_key(_: Path) -> Verdict:
         })
 
 
+def new_token_outlives_the_old_key(_: Path) -> Verdict:
+    """Two stock clients have connected with the old key. One has since been given a token of the new, and has not shown it."""
+    with Cluster() as cluster:
+        old = cluster.token("app", "*=produce")
+        tokens = {"renewed": old, "stale": old}
+
+        def produce(name: str) -> tuple[pulsar.Client, pulsar.Producer]:
+            login = pulsar.AuthenticationToken(lambda: tokens[name])
+            url = f"pulsar+ssl://{HOST}:{cluster.ports[0]}"
+            client = stock_client(url, authentication=login, tls_trust_certs_file_path=cluster.authority)
+            return client, client.create_producer(name)
+
+        def connections(topic: str) -> list[str]:
+            def ask() -> str:
+                status, text = cluster.http("GET", f"/admin/v2/persistent/public/default/{topic}/stats", cluster.operator)
+                return str(text) if status == 200 else ""
+
+            require(text := harness.wait_until(ask, 60), "the statistics were refused")
+            return [producer["connectedSince"] for producer in json.loads(text)["publishers"]]
+
+        clients = {name: produce(name) for name in tokens}
+        before = connections("renewed")
+        harness.ledgerline("security", "rotate-key", "--dir", cluster.vault)
+        tokens["renewed"], cluster.operator = cluster.token("app", "*=produce"), cluster.token("operator", "*=admin")
+        harness.ledgerline("security", "retire-keys", "--dir", cluster.vault)
+        require(harness.wait_until(lambda: not opens(cluster, old), 60), "the old key is still trusted")
+        is_cut_off = harness.wait_until(lambda: not connections("stale"), 60)
+        # By then a connection that had brought no token would have been closed too.
+        has_changed = harness.wait_until(lambda: connections("renewed") != before, 6)
+        clients["renewed"][1].send(b"scan")
+        return verdict({"the old token is cut off": is_cut_off, "the new one keeps its connection": not has_changed})
+
+
 def token_claims(folder: Path) -> Verdict:
     """Another program signs tokens, with an RSA key that the operator has installed."""
 
@@ -476,6 +509,7 @@ def odd_names(_: Path) -> Verdict:
 
 CASES = (
     retired_key,
+    new_token_outlives_the_old_key,
     token_claims,
     files_as_people_save_them,
     hosts_as_people_type_them,

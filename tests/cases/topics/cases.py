@@ -1189,3 +1189,20 @@ def ids_fall(site):
         last = (id[1], id[2])
         assert cluster.http("DELETE", f"/admin/v2/{path_of(TOPIC)}?force=true", port=port)[0] == 204
     return True, "the IDs rose through 2,100 lives"
+
+
+@case
+def twice_broken_client_returns(site):
+    """A client attaches on three connections in turn, and only the last lives. Control: the second never asks."""
+    cluster, refusals = Cluster(site), []
+    requests = {wire.SUCCESS: wire.subscription(TOPIC, "billing"), wire.PRODUCER_SUCCESS: wire.frame(wire.PRODUCER, (1, TOPIC), (2, 1), (3, 1), (4, "truck"))}
+    for consent, request in requests.items():
+        with cluster.connect(TOPIC) as first, cluster.connect(TOPIC) as second, cluster.connect(TOPIC) as third:
+            first.expect(consent, request)
+            for connection in [third] if CONTROL else [second, third]:
+                connection.write(request)
+                time.sleep(0.5)
+            first.socket.close()
+            if (reply := third.read()).kind != consent:
+                refusals.append(reply.fields[3].decode())
+    return not refusals, f"the live connection was told {refusals}"

@@ -18,7 +18,7 @@ from deployment import Deployment, Wrong, call, eventually, expect
 SECONDS = 600
 FIXTURES = Path(__file__).resolve().parents[2] / "fixtures"
 # The folders whose clusters need an upgrade, and those that open as they are.
-EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3", "shared-chunks"]
+EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3", "shared-chunks", "level-2"]
 
 
 def unpack(folder, fixture):
@@ -189,6 +189,7 @@ OTHERS += [rolling.standalone_finalizes_itself, rolling.restore_needs_the_points
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),
+    "level-2-transactions": judged(opens, "level-2/transactions"),
     "dafac1f-rejoined": judged(opens, "dafac1f/rejoined"),
     **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},
 }

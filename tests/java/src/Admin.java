@@ -105,6 +105,30 @@ final class Admin extends Administered {
         expectUnacked(survivor, range(0, 1));
     }
 
+    void aBacklogIsFoundByTimeAndExpiredUpToAnId() throws Exception {
+        String topic = freshTopic();
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        Check.equal(MessageId.earliest, admin.topics().getMessageIdByTimestamp(topic, 0));
+        try (var reader = client.newReader().topic(topic).startMessageId(MessageId.earliest).create();
+                var producer = client.newProducer().topic(topic).enableBatching(false).create()) {
+            var messages = new java.util.ArrayList<Message<byte[]>>();
+            while (messages.size() < 21) {
+                producer.send(new byte[1000]);
+                messages.add(reader.readNext());
+            }
+            for (var message : messages) {
+                var first = messages.stream().filter(it -> it.getPublishTime() >= message.getPublishTime()).findFirst().get();
+                Check.equal(first.getMessageId(), admin.topics().getMessageIdByTimestamp(topic, message.getPublishTime()));
+            }
+            Check.equal(admin.topics().getStats(topic).getBacklogSize(), (long) admin.topics().getBacklogSizeByMessageId(topic, MessageId.earliest));
+            Check.equal(5L, admin.topics().getBacklogSizeByMessageId(topic, messages.get(15).getMessageId()) / 1000);
+            admin.topics().expireMessages(topic, "billing", messages.get(15).getMessageId(), false);
+            Check.equal(5L, backlog(topic));
+            admin.topics().resetCursor(topic, "billing", admin.topics().getMessageIdByTimestamp(topic, Long.MAX_VALUE));
+            Check.equal(0L, backlog(topic));
+        }
+    }
+
     void backlogsAreExpiredAndCleared() throws Exception {
         String namespace = freshNamespace(), topic = namespace + "/freight";
         admin.topics().createSubscription(topic, "billing", MessageId.earliest);
@@ -118,6 +142,36 @@ final class Admin extends Administered {
         Check.equal(0L, backlog(topic));
         admin.namespaces().unsubscribeNamespace(namespace, "billing");
         Check.equal(List.of(), admin.topics().getSubscriptions(topic));
+    }
+
+    void aTopicIsTruncatedOnlyIfItKeepsNothingThatIsAcked() throws Exception {
+        String topic = freshNamespace() + "/freight";
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        publish(topic, range(0, 3));
+        Check.refused(PreconditionFailedException.class, () -> admin.topics().truncate(topic));
+        Check.equal(3L, backlog(topic));
+        admin.topicPolicies().setRetention(topic, new RetentionPolicies(0, 0));
+        admin.topics().truncate(topic);
+        Check.equal(0L, backlog(topic));
+        Check.eventually("readers find nothing", () -> {
+            try (var reader = client.newReader().topic(topic).startMessageId(MessageId.earliest).create()) {
+                return !reader.hasMessageAvailable();
+            }
+        });
+        publish(topic, range(3, 5));
+        expectUnacked(topic, range(3, 5));
+    }
+
+    void limitsThatAreNotOfferedAreRefused() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        admin.topics().createNonPartitionedTopic(topic);
+        var quota = BacklogQuota.builder().retentionPolicy(BacklogQuota.RetentionPolicy.producer_exception);
+        BacklogQuota bySize = quota.limitSize(1000).limitTime(-1).build(), byAge = quota.limitSize(-1).limitTime(60).build();
+        Check.refused(ServerSideErrorException.class, () -> admin.topicPolicies().setBacklogQuota(topic, bySize));
+        Check.refused(PreconditionFailedException.class,
+            () -> admin.namespaces().setBacklogQuota(namespace, byAge, BacklogQuota.BacklogQuotaType.message_age));
+        Check.refused(ServerSideErrorException.class, () -> admin.namespaces().setMaxUnackedMessagesPerConsumer(namespace, 5));
+        Check.refused(ServerSideErrorException.class, () -> admin.resourcegroups().createResourceGroup("port", new ResourceGroup()));
     }
 
     void clientsThatOutliveADeletionMissNothingOfTheNewTopic() throws Exception {

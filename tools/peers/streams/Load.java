@@ -28,8 +28,9 @@ public final class Load {
             counts.incrementAndGet((int) Math.min(999, Math.log(Math.max(1, nanos / 1000.0)) * 50));
         }
 
-        double p99Millis() {
-            long left = IntStream.range(0, 1000).mapToLong(counts::get).sum() / 100;
+        /** The time that this part of them exceeds. */
+        double millisAbove(double part) {
+            long left = (long) (IntStream.range(0, 1000).mapToLong(counts::get).sum() * part);
             for (int bucket = 999; bucket >= 0; bucket--) {
                 if ((left -= counts.get(bucket)) < 0) return Math.exp((bucket + 0.5) / 50) / 1000;
             }
@@ -128,8 +129,8 @@ public final class Load {
             case "look" -> { }
             default -> throw new IllegalArgumentException(words[0]);
         }
-        System.out.printf(Locale.ROOT, "{\"sent\":%d,\"acked\":%d,\"got\":%d,\"errors\":%d,\"p99\":%.3f}%n",
-            sent.sum(), acked.sum(), got.sum(), errors.sum(), publishes.p99Millis());
+        System.out.printf(Locale.ROOT, "{\"sent\":%d,\"acked\":%d,\"got\":%d,\"errors\":%d,\"p99\":%.3f,\"max\":%.3f}%n",
+            sent.sum(), acked.sum(), got.sum(), errors.sum(), publishes.millisAbove(0.01), publishes.millisAbove(0));
     }
 
     /** Its arguments are `pulsar URL ADMIN_URL`, or `kafka ADDRESS SYNCS`. */

@@ -24,6 +24,8 @@ FOR_LARGE_BATCHES = {"message.max.bytes": 10 << 20, "replica.fetch.max.bytes": 1
 class Cluster:
     folder: Path
     pids: list[int]
+    # The one of them that a kill is meant for.
+    broker: int
     # What tells the load how to reach it.
     arguments: list[str]
     warm_seconds: int
@@ -52,7 +54,7 @@ def end(pids: list[int]) -> None:
 
 
 @contextlib.contextmanager
-def ledgerline(program: str, folder: Path, cpus: str) -> Iterator[Cluster]:
+def ledgerline(program: str, folder: Path, cpus: str, for_kafkas_clients: bool) -> Iterator[Cluster]:
     def pids() -> list[int]:
         return [int(file.read_text()) for file in folder.glob("*/pid")]
 
@@ -62,7 +64,9 @@ def ledgerline(program: str, folder: Path, cpus: str) -> Iterator[Cluster]:
             subprocess.run(pinned, check=True, stdout=subprocess.DEVNULL)
         manifest = json.loads((folder / "cluster.json").read_text())
         admin_url = next(node for node in manifest["nodes"] if node["role"] == "broker")["ready_url"].removesuffix("/ready")
-        yield Cluster(folder, pids(), ["pulsar", manifest["service_url"], admin_url], warm_seconds=5)
+        url = manifest["service_url"]
+        arguments = ["kafka", url.removeprefix("pulsar://"), "False"] if for_kafkas_clients else ["pulsar", url, admin_url]
+        yield Cluster(folder, pids(), int((folder / "broker-1/pid").read_text()), arguments, warm_seconds=5)
     finally:
         end(pids())
 
@@ -80,7 +84,7 @@ def kafka(tools: Path, syncs: bool, folder: Path, cpus: str) -> Iterator[Cluster
         for port in ports:
             await_port(port)
         # Its compiler needs a long warm-up.
-        yield Cluster(folder, [server.pid for server in servers], ["kafka", addresses[0][0], str(syncs)], warm_seconds=45)
+        yield Cluster(folder, [server.pid for server in servers], servers[1].pid, ["kafka", addresses[0][0], str(syncs)], warm_seconds=45)
     finally:
         end([server.pid for server in servers])
         for server in servers:

@@ -81,12 +81,17 @@ def keep_releases(client: paho.Client) -> None:
     client._messages_reconnect_reset_out = reset
 
 
+def redirect(client: paho.Client) -> None:
+    """Paho's own setters refuse while the client is reconnecting."""
+    client._host, client._port = random.choice(ORDERS["mqtt"])
+
+
 def device(name: str, by: str, version: int = 5, namespace: str = NAMESPACE) -> Truck:
     """It returns to any broker."""
-    truck = Truck(name, random.choice(ORDERS["mqtt"]), version, namespace, ORDERS["token"], ORDERS["authority"], keep_alive=KEEP_ALIVE)
+    host, port = random.choice(ORDERS["mqtt"])
+    truck = Truck(name, port, version, namespace, ORDERS["token"], ORDERS["authority"], keep_alive=KEEP_ALIVE, host=host)
     truck.client.on_message = lambda _client, _data, message: take(by, message.payload)
-    # Paho's own setter refuses while the client is reconnecting.
-    truck.client.on_pre_connect = lambda client, _data: setattr(client, "_port", random.choice(ORDERS["mqtt"]))
+    truck.client.on_pre_connect = lambda client, _data: redirect(client)
     keep_releases(truck.client)
     return truck
 
@@ -135,7 +140,7 @@ def let_in(name: str, will: bytes | None = None) -> paho.Client | None:
         client.will_set("trucks/lost/visitor", will, qos=1)
     if ORDERS["authority"]:
         client.tls_set(ORDERS["authority"])
-    client.connect("127.0.0.1", random.choice(ORDERS["mqtt"]), KEEP_ALIVE)
+    client.connect(*random.choice(ORDERS["mqtt"]), KEEP_ALIVE)
     while not client.is_connected():
         if client.loop(0.2) != paho.MQTT_ERR_SUCCESS:
             return None

@@ -142,6 +142,7 @@ fn request(choices: &mut Choices, members: &[String]) -> Option<Vec<u8>> {
                 .with_max_wait_ms(choices.pick(&[0, 200]));
             framed(choices, request)
         }
+        9 if choices.one_in(3) => framed(choices, kafka::delete_records(topic, number.wrapping_sub(2))),
         9 => framed(choices, kafka::list_offsets(topic, number.wrapping_sub(3))),
         10 | 11 => framed(choices, kafka::join(group, member.0).with_session_timeout_ms(3_000)),
         12 => framed(choices, kafka::sync(group, member)),

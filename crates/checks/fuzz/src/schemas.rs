@@ -1,9 +1,16 @@
 //! A whole lane, whose clients return with the schemas that their topics have.
 
+use message::{Body, Metadata};
 use metadata::at_once;
-use metadata::catalogue::schemas;
-use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema};
+use metadata::catalogue::{Failure, feeds, schemas};
+use pulsar::Input;
+use pulsar_wire::{Command, Flow, Frame, PROTOCOL_VERSION, Producer, Schema, SendMessage, Subscribe};
+use records::catalogue::SchemaUse;
+use records::{Compatibility, Reach, TopicName};
 use rig::Rig;
+use topics::admin::{Request, RequestId, Verb};
+
+const FEED: &str = "freight/eu/vehicle-*";
 
 fn path(topic: u64) -> String {
     format!("freight/eu/vehicle-{topic}")
@@ -65,4 +72,80 @@ fn a_deleted_version_admits_nobody_who_comes_after_it_even_while_an_older_answer
     attach(&mut rig, 0, 5);
     attach(&mut rig, 1, 6);
     assert_eq!(versions(&mut rig), [1, 0], "each topic of a batch has its own version");
+}
+
+fn done<T>(work: impl Future<Output = Result<T, Failure>>) -> T {
+    at_once(async { Ok(work.await) }).unwrap()
+}
+
+/// The kind of the schema that the feed names for a message of kind 1. Its producer attaches before the feed's partition is
+/// made, or else shares the question of one that does. The answer comes afterwards.
+fn kind_in_the_feed(shares_a_question: bool) -> i32 {
+    let mut rig = with_topics(0);
+    let consumer = rig.connect(PROTOCOL_VERSION);
+    rig.send(consumer, Producer { topic: "freight/eu/opens-the-shard".into(), ..Default::default() });
+    assert_eq!(versions(&mut rig), [0; 0]);
+    let upload = |rig: &Rig, topic, kind| {
+        let schema = records::Schema {
+            kind,
+            definition: Default::default(),
+            name: String::new(),
+            properties: Vec::new(),
+        };
+        done(schemas::admit(
+            &rig.meta,
+            &path(topic),
+            &schema,
+            SchemaUse::Write,
+            Compatibility::Full,
+            Reach::ALL,
+        ))
+    };
+    assert_eq!(upload(&rig, 0, 1), 0);
+    let reserved = done(feeds::reserve(&rig.meta, FEED)).unwrap();
+    assert_eq!(upload(&rig, 1, 5), 0, "the feed has that number for another schema");
+    assert_eq!(done(feeds::adopt_schemas(&rig.meta, FEED, &path(0))).0, [], "the topic does not exist yet");
+    attach(&mut rig, 0, 0);
+    let late = rig.take_answers();
+    assert_eq!(late.len(), 1);
+
+    assert!(done(feeds::list(&rig.meta, FEED, 1, reserved)));
+    let partition = format!("{FEED}-partition-0");
+    let request = Request { topic: TopicName::parse(&partition).unwrap(), verb: Verb::BeginFeed };
+    rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), request)));
+    rig.send(consumer, Subscribe { topic: partition, subscription: "billing".into(), ..Default::default() });
+    assert_eq!(versions(&mut rig), [0; 0]);
+    rig.send(consumer, Flow { consumer_id: 0, permits: 10 });
+    let producer_id = u64::from(shares_a_question);
+    if shares_a_question {
+        attach(&mut rig, 0, producer_id);
+        assert!(rig.take_answers().is_empty());
+    }
+    late.into_iter().for_each(|answer| rig.input(answer));
+    assert_eq!(versions(&mut rig).last(), Some(&0));
+
+    rig.port.sent = Some(Vec::new());
+    let send = |rig: &mut Rig| {
+        let body = Body::compose(&Metadata { schema_version: &[0; 8], ..Metadata::default() }, b"scan");
+        let command = SendMessage { producer_id, ..Default::default() }.into();
+        rig.send(rig.port.listener.unwrap(), Frame { command, body: Some(body) });
+        (0..4).for_each(|_| rig.tick(None));
+    };
+    send(&mut rig);
+    if rig.port.heard.iter().any(|command| matches!(command, Command::CloseProducer(_))) {
+        attach(&mut rig, 0, producer_id);
+        assert_eq!(versions(&mut rig), [0]);
+        send(&mut rig);
+    }
+    let delivered = Vec::from_iter(rig.port.sent.take().unwrap().into_iter().filter_map(|(.., body)| body));
+    let [body] = &delivered[..] else { panic!("{} messages were delivered", delivered.len()) };
+    let version = u64::from_be_bytes(body.metadata().unwrap().schema_version.try_into().unwrap());
+    done(schemas::get(&rig.meta, FEED, Some(version))).1.kind
+}
+
+#[test]
+fn an_admission_from_before_a_feed_does_not_say_that_its_source_needs_no_numbers() {
+    assert_eq!([false, true].map(kind_in_the_feed), [1, 1]);
+    probe::plant(Some(probe::Bug::FeedTrustsEarlierAdmission));
+    assert_eq!([false, true].map(kind_in_the_feed), [5, 5]);
 }

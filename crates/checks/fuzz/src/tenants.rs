@@ -12,7 +12,7 @@ use records::{Change, Policies, Retention, TopicName};
 use rig::Choices;
 use rig::Rig;
 use topics::admin::{self, Outcome, RequestId, Verb};
-use topics::{BudgetTuning, Habits};
+use topics::{BudgetTuning, ClientQuirks};
 
 use crate::lane::{serve_a_bystander, tuning};
 
@@ -206,7 +206,7 @@ impl Run {
             let id = self.rig.connect_as(version, protocol);
             self.clients[n].id = Some(id);
             if n == 2 {
-                self.rig.server.lane.client_identified(id, "", Habits::default(), Some("other"));
+                self.rig.server.lane.client_identified(id, "", ClientQuirks::default(), Some("other"));
             }
         }
         let (client, tenant, slot) = (self.clients[n].id.unwrap(), tenant_of(n), c.pick(&[0, 0, 0, 1, 1, 2]));

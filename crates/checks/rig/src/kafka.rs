@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
@@ -13,8 +14,8 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::{
-    FetchRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest,
-    OffsetFetchRequest, ProduceRequest, RequestHeader, SyncGroupRequest,
+    DeleteRecordsRequest, FetchRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest,
+    OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, SyncGroupRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes};
 use kafka_protocol::records::{
@@ -121,6 +122,13 @@ pub fn list_offsets(topic: &str, time: i64) -> ListOffsetsRequest {
     let partitions = vec![ListOffsetsPartition::default().with_timestamp(time)];
     ListOffsetsRequest::default().with_topics(vec![
         ListOffsetsTopic::default().with_name(text(topic).into()).with_partitions(partitions),
+    ])
+}
+
+pub fn delete_records(topic: &str, offset: i64) -> DeleteRecordsRequest {
+    let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
+    DeleteRecordsRequest::default().with_topics(vec![
+        DeleteRecordsTopic::default().with_name(text(topic).into()).with_partitions(partitions),
     ])
 }
 

@@ -45,6 +45,21 @@ impl<E> Agenda<E> {
         self.at(self.now + delay, event);
     }
 
+    /// Brings the chosen events forward to now, in the order in which they were due.
+    pub fn hasten(&mut self, is_chosen: impl Fn(&E) -> bool) {
+        for Reverse((time, scheduled, slot)) in
+            std::mem::take(&mut self.queue).into_sorted_vec().into_iter().rev()
+        {
+            let is_hastened = time > self.now && self.slots[slot].as_ref().is_some_and(&is_chosen);
+            self.scheduled += u64::from(is_hastened);
+            self.queue.push(Reverse(if is_hastened {
+                (self.now, self.scheduled, slot)
+            } else {
+                (time, scheduled, slot)
+            }));
+        }
+    }
+
     /// The next event that is due by `limit`. If there is none, time moves to `limit`.
     pub fn next_by(&mut self, limit: Time) -> Option<E> {
         let Some(&Reverse((time, _, slot))) = self.queue.peek().filter(|next| next.0.0 <= limit) else {

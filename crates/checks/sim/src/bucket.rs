@@ -99,6 +99,10 @@ impl FaultyBucket {
         }
     }
 
+    pub fn go_down_until(&self, until: Time) {
+        lock(&self.weather).down_until = until;
+    }
+
     pub fn heal(&self) {
         lock(&self.weather).flakiness = 0.0;
     }
@@ -255,7 +259,7 @@ impl BucketThread {
         step.iter().for_each(|step| lock(&bucket.scrubs).note_step(step, env.now()));
         let reply = move |reply: ArchiveReply| {
             if let (Some(step), ArchiveReply::Scrubbed(progress)) = (step, &reply) {
-                lock(&bucket.scrubs).check(&step, progress, &bucket.objects);
+                lock(&bucket.scrubs).note_progress(*step, progress);
             }
             lock(&replies).push((caller, lane::Input::Archive(shard, id, reply)))
         };
@@ -275,6 +279,7 @@ impl BucketThread {
         while woken.0.swap(false, Ordering::Relaxed) {
             while self.jobs.poll_next_unpin(&mut Context::from_waker(&waker)) == Poll::Ready(Some(())) {}
         }
+        lock(&self.archive.bucket.scrubs).check(&env.checker);
         for due in lock(timers).unannounced.drain(..) {
             env.agenda.at(due, Event::Bucket(broker));
         }

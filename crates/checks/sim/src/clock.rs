@@ -1,5 +1,7 @@
 //! One machine's clocks. They start anywhere, run fast or slow, and jump; the monotonic one only forwards.
 
+use std::time::Duration;
+
 use ledger::{Now, Time, WallTime};
 
 use crate::dice::Dice;
@@ -14,7 +16,8 @@ pub struct Clock {
     wall_offset_millis: i64,
 }
 
-/// The fastest that a skewed clock runs.
+/// The slowest and the fastest that a skewed clock runs.
+const RATE_MIN: u64 = 600;
 const RATE_MAX: u64 = 1600;
 
 impl Clock {
@@ -23,9 +26,14 @@ impl Clock {
         if is_skewed { millis * 1024 / RATE_MAX } else { millis }
     }
 
+    /// The most true time in which any clock counts this much.
+    pub fn most_true_micros(counted: Duration) -> u64 {
+        ((counted.as_micros() as u64 + 1) * 1024).div_ceil(RATE_MIN)
+    }
+
     pub fn new(dice: &mut Dice, skewed: bool) -> Self {
         Self {
-            rate: if skewed { dice.within(600..=RATE_MAX) } else { 1024 },
+            rate: if skewed { dice.within(RATE_MIN..=RATE_MAX) } else { 1024 },
             monotonic_offset: dice.pick(&[0, 1 << 20, 1 << 40]),
             wall_offset_millis: if skewed { dice.within(-200_000..=200_000) } else { 0 },
         }

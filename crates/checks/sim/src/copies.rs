@@ -21,7 +21,7 @@ impl World {
             .filter(|&(key, _)| self.env.checker.counts(key))
     }
 
-    fn inspect(&mut self, node: usize) -> Inspection {
+    pub(crate) fn inspect(&mut self, node: usize) -> Inspection {
         self.storage[node].inspect(self.scenario.settings.id)
     }
 
@@ -37,7 +37,7 @@ impl World {
             return None;
         }
         let replication = self.scenario.settings.replication.for_seats(closed.seats.len());
-        for (&ledger, extent) in &closed.ledgers {
+        for (ledger, extent) in closed.ledgers.iter() {
             let mut read = (0, Vec::new());
             for entry in (0..extent.entries)
                 .filter(|&entry| !replication.write_set(ledger, entry).and(seats).is_empty())
@@ -145,8 +145,8 @@ impl World {
         let may_be_short = self.env.checker.has_restored() || is_rebuilt;
         let mut disks_before: Vec<_> =
             old.iter().filter(|_| may_be_short).map(|&node| self.inspect(node)).collect();
-        for (&ledger, extent) in
-            after.ledgers.iter().filter(|(ledger, _)| !self.env.checker.was_trimmed(key, **ledger))
+        for (ledger, extent) in
+            after.ledgers.iter().filter(|(ledger, _)| !self.env.checker.was_trimmed(key, *ledger))
         {
             for entry in (0..extent.entries).filter(|&entry| !is_given_up(after, ledger, entry)) {
                 let count = |disks: &mut [Inspection]| {
@@ -180,7 +180,7 @@ impl World {
         for (key, closed) in
             self.closed_generations().filter(|&(key, closed)| is_old(key) && closed.is_on_disks())
         {
-            for (&ledger, extent) in &closed.ledgers {
+            for (ledger, extent) in closed.ledgers.iter() {
                 for entry in (0..extent.entries).filter(|&entry| !is_given_up(closed, ledger, entry)) {
                     let holders = disks
                         .iter_mut()
@@ -238,7 +238,7 @@ impl World {
             };
             if closed.awaits_upload()
                 || (closed.is_on_disks()
-                    && closed.ledgers.keys().any(|ledger| ledger.is_topic())
+                    && closed.ledgers.ids().any(|ledger| ledger.is_topic())
                     && self.closed_generations().filter(is_later).count() >= recent)
             {
                 return Some(format!("{key} has not gone to the bucket: {closed:?}"));

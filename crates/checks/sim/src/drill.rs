@@ -44,6 +44,12 @@ pub enum Drill {
     LateRack(Lateness),
     /// A node is drained beside a slow disk. No seed draws it.
     RepairPace,
+    /// Busy lanes share a few nodes, lose one of them, and then get more load. No seed draws it.
+    Sharing,
+    /// Some of very many storage nodes fall silent. No seed draws it.
+    ManyNodes,
+    /// The racks are regions, one of which is home, and is lost for a while. No seed draws it.
+    Regions,
 }
 
 impl Drill {
@@ -55,7 +61,14 @@ impl Drill {
     pub(crate) fn has_steady_load(self) -> bool {
         matches!(
             self,
-            Self::Growth | Self::Overload(_) | Self::Sickness(_) | Self::LateRack(_) | Self::RepairPace
+            Self::Growth
+                | Self::Overload(_)
+                | Self::Sickness(_)
+                | Self::LateRack(_)
+                | Self::RepairPace
+                | Self::Sharing
+                | Self::ManyNodes
+                | Self::Regions
         )
     }
 }
@@ -101,6 +114,9 @@ impl World {
             Drill::Sickness(sickness) => self.drill_sickness(sickness),
             Drill::LateRack(lateness) => self.drill_late_rack(lateness),
             Drill::RepairPace => self.drill_repair_pace(),
+            Drill::ManyNodes => self.drill_many_nodes(),
+            Drill::Sharing => self.drill_sharing(),
+            Drill::Regions => self.drill_regions(),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
             Drill::Clearance => self.drill_clearance(),

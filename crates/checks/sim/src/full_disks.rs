@@ -73,7 +73,7 @@ impl World {
                     key.shard == *shard && before.open.as_ref().is_some_and(|open| key.generation <= open.id)
                 });
                 world.metadata.shard(*shard).is_some_and(|record| record.open == before.open)
-                    || closed.any(|(_, closed)| closed.ledgers.contains_key(&LedgerId::CONTENTS))
+                    || closed.any(|(_, closed)| closed.ledgers.contains(LedgerId::CONTENTS))
             })?;
             Some(format!("shard {shard} can free nothing"))
         });

@@ -12,13 +12,13 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use metadata_core::catalogue::CatalogueStore;
-use metadata_core::curfew::Curfew;
+use metadata_core::freeze::CatalogueFreeze;
 use metadata_core::kv::{Outcome, Store, Txn};
 use metadata_core::{Error, MemoryStore, at_once, copy};
 
 use crate::dice::Dice;
 use crate::host::Host;
-use crate::metadata::is_under_curfew;
+use crate::metadata::is_under_freeze;
 
 type Slot = Rc<RefCell<Option<Outcome>>>;
 
@@ -87,8 +87,8 @@ impl<T> Request<T> {
                 return interruption;
             }
             let (mut txn, slot) = self.queue.0.borrow_mut().pop_front().expect("it waits only for the store");
-            if guards_catalogue && Curfew::covers(&txn) {
-                if is_under_curfew(store) {
+            if guards_catalogue && CatalogueFreeze::covers(&txn) {
+                if is_under_freeze(store) {
                     return Progress::Abandoned;
                 }
                 copy::make_noticeable(&mut txn);

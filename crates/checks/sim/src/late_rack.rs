@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::check::ensure;
 use crate::client::Client;
 use crate::drill::{VIGIL, WARM_UP};
+use crate::env::Event;
 use crate::host::Host;
 use crate::trace::note;
 use crate::world::World;
@@ -68,7 +69,10 @@ impl World {
 
         note!(self.env, "DRILL the rack is well again");
         for &node in &rack {
-            self.storage[node].pipe.bytes_per_second = None;
+            if self.storage[node].pipe.bytes_per_second.take().is_some() {
+                // A write's end was fixed when it began, so a large one would go on at the thin rate for half a minute.
+                self.env.agenda.hasten(|event| matches!(event, Event::Work(of, _) if *of == node));
+            }
             self.storage[node].write_time = Duration::ZERO;
             self.resume(Host::Storage(node));
         }
@@ -116,7 +120,7 @@ impl World {
     }
 
     /// Runs for this long, and returns the longest that a send of the client waited meanwhile.
-    fn longest_wait(&mut self, client: usize, duration: Duration) -> Duration {
+    pub(crate) fn longest_wait(&mut self, client: usize, duration: Duration) -> Duration {
         let (end, mut longest) = (self.env.now() + duration, Duration::ZERO);
         while self.env.now() < end {
             let now = self.env.now();

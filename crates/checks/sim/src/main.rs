@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use probe::Bug;
-use sim::{Fault, Report, Run, Soak};
+use sim::{Bottleneck, Drill, Fault, Report, Run, Soak};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -71,12 +71,22 @@ struct Args {
     /// Begin every seed at the first level, and not only four in eleven.
     #[arg(long)]
     upgrade: bool,
+    /// Have every disk carry only half of the load, in place of all other faults.
+    #[arg(long, conflicts_with = "compare_paths")]
+    overload: bool,
+    /// Give every lane so little elastic memory that its namespaces use it up.
+    #[arg(long, conflicts_with = "compare_paths")]
+    short_of_memory: bool,
 }
 
 impl Args {
     fn way_to_run(&self) -> fn(Run) -> Report {
         if self.compare_paths {
             Run::compare_paths
+        } else if self.overload {
+            |run| Run { drill: Some(Drill::Overload(Bottleneck::AllDisks)), ..run }.execute()
+        } else if self.short_of_memory {
+            |run| Run { is_short_of_memory: true, ..run }.execute()
         } else if self.routing {
             |run| Run { routes: true, bills: false, ..run }.execute()
         } else if self.bucket {

@@ -150,7 +150,7 @@ pub fn catalogue_of(store: &MemoryStore) -> Catalogue {
 }
 
 /// Whether nobody may read or change the catalogue, because it may be an old one.
-pub fn is_under_curfew(store: &MemoryStore) -> bool {
+pub fn is_under_freeze(store: &MemoryStore) -> bool {
     if_known(roll_call::read(store)).is_none_or(|roll| !roll.call.is_over)
 }
 

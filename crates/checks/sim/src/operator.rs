@@ -93,7 +93,7 @@ impl World {
         let (checker, shards) = (&self.env.checker, self.scenario.settings.shards);
         let mut topics = BTreeSet::new();
         for (key, closed) in checker.closed().iter().filter(|(key, _)| self.salvaged.contains(&key.shard)) {
-            for ledger in closed.ledgers.keys() {
+            for ledger in closed.ledgers.ids() {
                 let mut names =
                     (0..).map(|nth| format!("persistent://{NAMESPACE}/lost-{}-{ledger}-{nth}", key.shard));
                 topics.extend(names.find(|name| ShardId::of_topic(name, shards) == key.shard));
@@ -178,7 +178,7 @@ impl World {
 /// The entries that were given up before, and those that none of these nodes holds.
 fn holes(closed: &ClosedGeneration, held: &[&Ranges]) -> Ranges {
     let mut holes = Ranges::new();
-    for (&ledger, extent) in &closed.ledgers {
+    for (ledger, extent) in closed.ledgers.iter() {
         let is_in = |ranges: &Ranges, entry| {
             ranges.get(&ledger).into_iter().flatten().any(|range| range.contains(&entry))
         };

@@ -71,6 +71,6 @@ impl World {
     fn closed_bytes_on(&self, node: usize) -> u64 {
         let name = Host::Storage(node).name();
         let held = self.closed_generations().filter(|(_, closed)| closed.holders().any(|it| it.node == name));
-        held.flat_map(|(_, closed)| closed.ledgers.values()).map(|extent| extent.bytes).sum()
+        held.map(|(_, closed)| closed.ledgers.bytes()).sum()
     }
 }

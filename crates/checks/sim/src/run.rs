@@ -33,6 +33,9 @@ const FEED_SHARE: f64 = 0.3;
 const BUCKET_EVERY: u64 = 7;
 const FIXED_SEEDS: u64 = 100_000;
 
+/// Of those that have backups too, one in so many has a far rack.
+const FAR_RACK_EVERY: u64 = 3;
+
 /// One seed in so many has a billing service, if its scenario allows.
 const BILLING_EVERY: u64 = 8;
 /// And another in so many has devices.
@@ -45,6 +48,8 @@ const ROUTING_EVERY: u64 = 8;
 const SCHEMAS_EVERY: u64 = 5;
 /// In one seed in so many, storage nodes have memory for hardly any closed generation's record.
 const FEW_RECORDS_EVERY: u64 = 13;
+/// In six seeds in so many, a lane has so few spare storage nodes that some are outside its circle.
+const FEW_SPARES_EVERY: u64 = 19;
 /// Eight seeds in so many interrupt requests to the metadata store.
 const INTERRUPTIONS_EVERY: u64 = 17;
 /// So many seeds in eleven begin at the first level. No other period has that factor, so they meet every feature.
@@ -72,7 +77,9 @@ pub struct Run {
     pub routes: bool,
     /// Whether the brokers have a bucket, unless it is a drill or follows a script. So they have with a bug that needs one.
     pub has_bucket: bool,
-    /// The same for devices that speak MQTT.
+    /// Whether the last of three racks is far away, if it has both billing and a bucket.
+    pub has_far_rack: bool,
+    /// Whether there are devices that speak MQTT, as with a bug that needs them.
     pub has_devices: bool,
     /// The same for Kafka's clients.
     pub has_kafka: bool,
@@ -121,6 +128,7 @@ impl Run {
             bills: seed % BILLING_EVERY == 3,
             routes: seed >= FIXED_SEEDS && seed % ROUTING_EVERY == 6,
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
+            has_far_rack: seed >= FIXED_SEEDS && seed % FAR_RACK_EVERY == 1,
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
             has_kafka: seed >= FIXED_SEEDS && seed % KAFKA_EVERY == 6,
             has_schemas: seed >= FIXED_SEEDS && seed % SCHEMAS_EVERY == 1,
@@ -182,6 +190,9 @@ impl Run {
         if self.seed >= FIXED_SEEDS && self.seed.is_multiple_of(FEW_RECORDS_EVERY) {
             scenario.reconcile.record_bytes = self.seed % 2 * 800;
         }
+        if self.seed >= FIXED_SEEDS && self.seed % FEW_SPARES_EVERY < 6 {
+            scenario.tuning.log.spare_nodes = 1 + (self.seed % FEW_SPARES_EVERY % 3) as usize;
+        }
         scenario.seekers = self.seekers;
         scenario.has_schemas = self.has_schemas || self.bug.is_some_and(Bug::needs_schemas);
         // With dice of its own, so that the other seeds stay as they are.
@@ -192,6 +203,14 @@ impl Run {
         let has_bucket = self.has_bucket || self.bug.is_some_and(Bug::needs_bucket);
         let bucket = (has_bucket && scenario.drill.is_none() && scenario.script.is_none())
             .then(|| FaultyBucket::draw(&mut scenario, Dice::new(self.seed.rotate_left(16))));
+        if self.has_far_rack
+            && bucket.is_some()
+            && matches!(billing, Some(Some(_)))
+            && !self.is_upgraded
+            && !self.fills_disks
+        {
+            scenario.set_up_far_rack();
+        }
         let is_billed_by_wrong_clocks = matches!(billing, Some(Some(_))) && !scenario.has_true_clocks();
         if let Some(archive) = scenario.tuning.log.archive.as_mut().filter(|_| is_billed_by_wrong_clocks) {
             // A restore point is safe only from clocks that are wrong by a small part of this.

@@ -164,8 +164,12 @@ impl Scenario {
     /// As [`Self::draw`], but it is certain to begin with this drill.
     pub fn draw_drill(drill: Drill, dice: &mut Dice) -> Self {
         let mut scenario = Self::draw_usual(dice).into_drill(drill, dice);
-        if drill == Drill::RepairPace {
-            scenario.set_up_repair_pace();
+        match drill {
+            Drill::RepairPace => scenario.set_up_repair_pace(),
+            Drill::ManyNodes => scenario.set_up_many_nodes(),
+            Drill::Sharing => scenario.set_up_sharing(),
+            Drill::Regions => scenario.set_up_regions(dice),
+            _ => {}
         }
         scenario
     }
@@ -352,7 +356,15 @@ pub fn topics(count: usize) -> Vec<String> {
 pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engine::Settings {
     if matches!(
         scenario.drill,
-        Some(Drill::Overload(_) | Drill::Sickness(_) | Drill::LateRack(_) | Drill::RepairPace)
+        Some(
+            Drill::Overload(_)
+                | Drill::Sickness(_)
+                | Drill::LateRack(_)
+                | Drill::RepairPace
+                | Drill::Sharing
+                | Drill::ManyNodes
+                | Drill::Regions
+        )
     ) {
         // Tiny ones would be the bottleneck. These hold about as many seconds of the load as a real node's do.
         return storage_engine::Settings {
@@ -414,8 +426,9 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         _ => memory.unread_receipts_max = dice.scale(1..=20) as usize,
     }
     let mut tiny_or = |tiny, usual: usize| if dice.chance(0.6) { dice.scale(tiny) as usize } else { usual };
+    let unconfirmed_bytes = tiny_or(200..=20_000, 32 << 20);
     Tuning {
-        unconfirmed_bytes: tiny_or(200..=20_000, 32 << 20),
+        unconfirmed_bytes,
         balance,
         large_shard_topics: 2,
         log: LogTuning {
@@ -423,6 +436,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             roll_age_seconds: tiny_or(1..=5, 3600) as u64,
             announce_bytes: tiny_or(1..=1_000, 256 << 10) as u64,
             append_bytes: tiny_or(1..=1_000, 1 << 20),
+            // With a tiny one, and a tiny age, lanes take and leave shared nodes throughout a run.
+            node_bytes_per_second: 2 * unconfirmed_bytes as u64,
             ..LogTuning::default()
         },
         topics: TopicTuning {

@@ -1,22 +1,33 @@
 //! The check on the scrub: when a round ends, each pack that the shard needs has been fetched since the round began.
+//! That goes for what its owner knew of, and also for what the metadata store has, which a deposed owner does not know.
 
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
 use ledger::archive::Name;
-use ledger::scrub::{Progress, Step};
+use ledger::scrub::{Progress, Round, Step};
 use ledger::volume::page;
 use ledger::{ClosedGeneration, ShardId, Time, WallTime};
 use pack::{Archive, MemoryBucket, names};
 
-use crate::check::ensure;
+use crate::check::{Checker, ensure};
+use crate::clock::Clock;
 
 #[derive(Default)]
 pub struct Scrubs {
     /// When each object was last fetched whole.
     read_at: BTreeMap<String, Time>,
-    /// The true time of each step, by its owner's clock.
-    steps: BTreeMap<(ShardId, WallTime), Time>,
+    /// The true times of each step, by the date that it would give a round.
+    steps: BTreeMap<(ShardId, WallTime), Beginning>,
+    /// The rounds that have just ended, each with its last step.
+    ended: Vec<(Step, Round)>,
+}
+
+#[derive(Clone, Copy)]
+struct Beginning {
+    asked_at: Time,
+    /// The earliest that its date can mean.
+    dated: Time,
 }
 
 impl Scrubs {
@@ -25,20 +36,44 @@ impl Scrubs {
     }
 
     pub fn note_step(&mut self, step: &Step, now: Time) {
-        self.steps.entry((step.shard, step.now)).or_insert(now);
+        let dated = Time(now.0.saturating_sub(Clock::most_true_micros(step.owned_ago)));
+        let first =
+            self.steps.entry((step.shard, step.owned_at())).or_insert(Beginning { asked_at: now, dated });
+        first.dated = first.dated.min(dated);
     }
 
-    pub fn check(&self, step: &Step, progress: &Progress, objects: &MemoryBucket) {
-        let Some(round) = progress.state.rounds.last().filter(|round| round.ended_at == step.now) else {
-            return;
-        };
-        let (began, archive) =
-            (self.steps[&(step.shard, round.began_at)], Archive::new(objects.clone(), Default::default()));
+    pub fn note_progress(&mut self, step: Step, progress: &Progress) {
+        let round = progress.state.rounds.last().filter(|round| round.ended_at == step.now);
+        self.ended.extend(round.map(|&round| (step, round)));
+    }
+
+    pub fn check(&mut self, checker: &Checker) {
+        for (step, round) in std::mem::take(&mut self.ended) {
+            let Beginning { asked_at, dated } = self.steps[&(step.shard, round.began_at)];
+            self.check_records(step.shard, step.records.iter(), asked_at, &checker.bucket);
+            // A round says nothing of the history that follows a restore or a rebuild.
+            if checker.open_generation(step.shard).generation.skips() == step.open.skips() {
+                let stored = checker.closed().iter().filter(|&(&key, record)| {
+                    key.shard == step.shard && checker.counts(key) && !record.is_on_disks()
+                });
+                self.check_records(step.shard, stored.map(|(_, record)| record), dated, &checker.bucket);
+            }
+        }
+    }
+
+    fn check_records<'a>(
+        &self,
+        shard: ShardId,
+        records: impl Iterator<Item = &'a ClosedGeneration>,
+        began: Time,
+        objects: &MemoryBucket,
+    ) {
+        let archive = Archive::new(objects.clone(), Default::default());
         let head = |name| archive.head(name).now_or_never().expect("memory answers").ok();
-        for record in step.records.iter().filter(|record| record.lost.is_empty()) {
+        for record in records.filter(|record| record.lost.is_empty()) {
             probe::reached("scrub: a round ends");
             // A deposed owner's records may have expired.
-            let Some(own) = record.archive_name(step.shard).and_then(head) else { continue };
+            let Some(own) = record.archive_name(shard).and_then(head) else { continue };
             let originals = Vec::from_iter(own.originals.iter().copied().filter_map(head));
             for head in originals.iter().chain(Some(&own).filter(|own| !own.name.is_index)) {
                 let record = &ledgers_in(head.name, record, own.name, &archive);
@@ -64,7 +99,7 @@ fn ledgers_in(
     archive: &Archive<MemoryBucket>,
 ) -> ClosedGeneration {
     let mut record = record.clone();
-    record.ledgers.retain(|&ledger, _| {
+    record.ledgers.retain(|ledger, _| {
         if !name.is_index || !ledger.is_topic() {
             return true;
         }

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 use std::iter::Sum;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ledger::ShardId;
+use ledger::{ShardId, ShardRecord};
 
 use crate::check::ensure;
 use crate::client::Client;
@@ -22,6 +23,10 @@ const SLOW_SYNC: Duration = Duration::from_millis(200);
 /// As long as TCP waits before it repeats a packet that nothing follows.
 const STALL: Duration = Duration::from_millis(200);
 const STALLS: usize = 150;
+const LONG_STALL_MILLIS: RangeInclusive<u64> = 300..=1_000;
+const LONG_STALLS: usize = 40;
+const SILENT_LEFT_WITHIN: Duration = Duration::from_millis(1_500);
+const AT_REST_WITHIN: Duration = Duration::from_secs(3);
 const DISKS_LEFT_WITHIN: Duration = Duration::from_secs(3);
 const BROKER_LEFT_WITHIN: Duration = Duration::from_secs(15);
 /// Three of the balancer's measurements, its patience, and the moves.
@@ -38,6 +43,11 @@ pub enum Sickness {
     AllDisks,
     /// Every storage node stalls now and then, as its link does where packets are lost. No shard may keep rolling.
     FitfulNodes,
+    /// One storage node after another stops for up to a second, as on hosts that withhold their cores. No shard may keep
+    /// rolling, and yet two nodes that then stop for good must lose their seats as soon as ever.
+    JitteryNodes,
+    /// One storage node after another restarts at once. The shards that return to it must then come to rest.
+    RestartingNodes,
     /// A broker runs a tenth of the time. It must leave its shards.
     StarvedBroker,
     /// A broker is as late, because it works all the time. It must keep them.
@@ -68,6 +78,8 @@ impl World {
             }
             Sickness::AllDisks => self.slow_all_disks(),
             Sickness::FitfulNodes => self.stall_nodes_at_random(),
+            Sickness::JitteryNodes => self.stall_one_node_after_another(),
+            Sickness::RestartingNodes => self.restart_one_node_after_another(),
             Sickness::StarvedBroker => self.delay_broker(owner, false),
             Sickness::BusyBroker => self.delay_broker(owner, true),
             Sickness::OverworkedBroker => self.overwork(owner),
@@ -122,6 +134,54 @@ impl World {
             Detection,
             "all nodes stall for {share:.2} of the time, and that causes {generations} new generations"
         );
+    }
+
+    fn stall_one_node_after_another(&mut self) {
+        let before = self.generations();
+        for _ in 0..LONG_STALLS {
+            let node = Host::Storage(self.nemesis.dice.within(0..=self.storage.len() - 1));
+            self.paused.insert(node, Vec::new());
+            let millis = self.nemesis.dice.within(LONG_STALL_MILLIS);
+            self.run_for(Duration::from_millis(millis));
+            self.resume(node);
+            self.run_for(Duration::from_secs(1));
+        }
+        let generations = self.generations() - before;
+        ensure!(
+            generations <= 2 * u64::from(self.scenario.settings.shards),
+            Detection,
+            "{LONG_STALLS} brief stalls of single nodes cause {generations} new generations"
+        );
+
+        let topic = self.scenario.steady_topics().start;
+        let seats_of = |world: &Self| {
+            let seats = world.record_of(topic).open.into_iter().flat_map(|open| open.seats).flatten();
+            Vec::from_iter(seats.map(|seat| Host::named(&seat.node)))
+        };
+        let victims = seats_of(self)[..2].to_vec();
+        self.paused.extend(victims.iter().map(|&node| (node, Vec::new())));
+        self.run_for(SILENT_LEFT_WITHIN);
+        let stays = seats_of(self).iter().any(|node| victims.contains(node));
+        ensure!(!stays, Detection, "a shard without a quorum still writes to one of the silent {victims:?}");
+        victims.into_iter().for_each(|node| self.resume(node));
+        // For one of them this may be a relapse.
+        self.run_for(PROBATION);
+    }
+
+    fn restart_one_node_after_another(&mut self) {
+        for node in (0..self.storage.len()).map(Host::Storage) {
+            self.stop(node, false);
+            self.run_for(STALL);
+            self.start(node);
+            self.run_for(AT_REST_WITHIN);
+            let before = self.records();
+            self.run_for(AT_REST_WITHIN);
+            for (shard, old) in before {
+                let id_of = |record: &ShardRecord| record.open.as_ref().map_or(0, |open| open.id.0);
+                let rolls = self.metadata.shard(shard).map_or(0, |record| id_of(&record) - id_of(&old));
+                ensure!(rolls <= 1, Detection, "shard {shard} keeps rolling after {node} has restarted");
+            }
+        }
     }
 
     fn delay_broker(&mut self, victim: Host, is_working: bool) {

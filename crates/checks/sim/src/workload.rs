@@ -6,7 +6,7 @@ use pulsar_wire::{AccessMode, HashRange, InitialPosition, KeySharedMeta, KeyShar
 
 use crate::check::Shape;
 use crate::client::{
-    Client, Consumer, ConsumerPlan, Habits, Kind, Numbering, Producer, ProducerPlan, Role, Temper,
+    Client, ClientQuirks, Consumer, ConsumerPlan, Kind, Numbering, Producer, ProducerPlan, Role, Temper,
 };
 use crate::dice::Dice;
 use crate::env::Env;
@@ -87,14 +87,14 @@ impl Workload {
             }
             if scenario.evicts() {
                 // It leaves a few old messages among many that are surely acked, and those must not count.
-                let habits = Habits { skip: 0.1, ..Habits::DILIGENT };
+                let client_quirks = ClientQuirks { skip: 0.1, ..ClientQuirks::DILIGENT };
                 let plan = self.consumer_plan(topic, Some("diligent".into()), false);
-                roles.extend(self.consumers(&ConsumerPlan { habits, ..plan }));
+                roles.extend(self.consumers(&ConsumerPlan { client_quirks, ..plan }));
             }
             if self.dice.chance(0.5) || scenario.seekers.is_some() {
                 let mut plan = self.consumer_plan(topic, None, false);
                 if scenario.seekers.is_some() {
-                    plan.habits.seek = 0.2;
+                    plan.client_quirks.seek = 0.2;
                 }
                 roles.push(Role::Consumer(Consumer::new(plan)));
             }
@@ -157,7 +157,7 @@ impl Workload {
             let mut roles = Vec::new();
             for number in 0..self.dice.pick(&[0, 1, 1, 1, 2]) {
                 let mut plan = self.consumer_plan(0, Some(format!("service-{number}")), false);
-                plan.habits.seek = 0.0;
+                plan.client_quirks.seek = 0.0;
                 roles.extend(self.consumers(&ConsumerPlan { is_of_feed: true, ..plan }));
             }
             if self.dice.chance(0.3) {
@@ -296,7 +296,7 @@ impl Workload {
             is_forgetful: false,
             is_of_feed: false,
             shape: (self.has_schemas && dice.chance(0.6)).then(|| Shape(dice.within(0..=3))),
-            habits: Habits {
+            client_quirks: ClientQuirks {
                 receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
                 cumulative: dice.pick(&[0.0, 0.2, 1.0]),
                 partial: dice.rate(0.8),

@@ -150,6 +150,7 @@ impl World {
         if self.backup.is_some() {
             self.env.agenda.after(Duration::ZERO, Event::Backup(Box::new(backup::Step::Begin)));
         }
+        self.move_far_rack_away();
         self.begin_rack_promise();
         self.renew_leases();
         if let Some(drill) = self.scenario.drill {

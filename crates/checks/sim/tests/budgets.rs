@@ -4,19 +4,10 @@ use std::collections::BTreeMap;
 
 use sim::Run;
 
-/// See `journal/bugs/idle-blocks-refused-transactions.md`.
-const SEED_OF_IDLE_BLOCKS: u64 = 75;
-
-#[test]
-#[should_panic(expected = "after healing, billing lacks Invoice(42)")]
-fn known_issue_idle_blocks_of_numbers_leave_room_for_the_next_transaction() {
-    assert_eq!(Run { is_short_of_memory: true, ..Run::new(SEED_OF_IDLE_BLOCKS) }.execute().violation, None);
-}
-
 #[test]
 fn holding_back_deliveries_and_refusing_acks_breaks_no_promise() {
     let mut reached = BTreeMap::new();
-    for seed in (0..300).filter(|&seed| seed != SEED_OF_IDLE_BLOCKS) {
+    for seed in 0..300 {
         let report = Run { is_short_of_memory: true, ..Run::new(seed) }.execute();
         assert_eq!(report.violation, None, "seed {seed}");
         reached.extend(report.reached);

@@ -152,6 +152,7 @@ fn faults_for(bug: Bug) -> Option<&'static [Fault]> {
     match bug {
         Bug::DamageIsAbsence => Some(&[Fault::CorruptDisk, Fault::KillBroker]),
         Bug::LeaveDisksUnlisted | Bug::RebuildFinalizes => Some(&[Fault::LoseMetadata]),
+        Bug::RestartDoesNotFence => Some(&[Fault::StrandOwner]),
         _ => None,
     }
 }

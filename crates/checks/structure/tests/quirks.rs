@@ -42,12 +42,15 @@ fn each_workaround_names_its_releases_its_timers_and_a_bug_that_the_journal_has(
 }
 
 #[test]
-fn only_the_workarounds_read_a_client_s_habits() {
-    let habits = fs::read_to_string(root().join("crates/core/topics/src/api/habits.rs")).unwrap();
-    let fields = habits.lines().filter_map(|line| Some(line.strip_prefix("    pub ")?.split_once(':')?.0));
-    let reads: Vec<_> =
-        fields.flat_map(|field| [format!("habits.{field}"), format!("habits().{field}")]).collect();
-    assert!(reads.len() > 20, "the habits were found");
+fn only_the_workarounds_read_a_client_s_quirks() {
+    let client_quirks =
+        fs::read_to_string(root().join("crates/core/topics/src/api/client_quirks.rs")).unwrap();
+    let fields =
+        client_quirks.lines().filter_map(|line| Some(line.strip_prefix("    pub ")?.split_once(':')?.0));
+    let reads: Vec<_> = fields
+        .flat_map(|field| [format!("client_quirks.{field}"), format!("client_quirks().{field}")])
+        .collect();
+    assert!(reads.len() > 20, "the quirks were found");
     for path in ["topics/src", "lane/src"].into_iter().flat_map(sources_under) {
         let text: String = fs::read_to_string(&path).unwrap().split_whitespace().collect();
         let read = reads.iter().find(|read| text.contains(*read));

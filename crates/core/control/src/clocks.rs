@@ -15,6 +15,15 @@ use smol_str::SmolStr;
 const TOLERANCE: i64 = 1_000_000;
 /// A time that may be further ahead than this drops no message, and clocks that leave more open give no first time.
 const DOUBT_MAX: i64 = 10_000_000;
+/// Between comparisons, a broker of a larger cluster asks only so many nodes, which it draws anew each time.
+pub const SAMPLE: usize = 32;
+
+/// Whether a [`SAMPLE`] shows no reason to ask all. A sample never moves the time, since a fast minority would sooner or later
+/// be most of one. If most clocks disagree with the offset, fewer than one in a hundred whole samples hides that.
+pub fn is_confirmed_by(offset: i64, sample: &[Reading]) -> bool {
+    let agreeing = sample.iter().filter(|it| it.clock.abs_diff(offset) <= TOLERANCE as u64).count();
+    2 * agreeing >= SAMPLE && 4 * agreeing >= 3 * sample.len()
+}
 
 /// What one comparison has found. A clock is given as the offset that would make the broker's time equal to it.
 #[derive(Clone, Debug)]
@@ -282,6 +291,20 @@ mod tests {
     #[test]
     fn clocks_that_nobody_keeps_in_step_give_their_median() {
         assert_eq!(first(-DAY, &[Some(DAY), Some(20_000_000)]).unwrap().offset, 20_000_000);
+    }
+
+    #[test]
+    fn a_sample_seldom_hides_a_majority_that_disagrees_and_seldom_minds_a_silent_rack() {
+        let mut dice = SmallRng::seed_from_u64(1);
+        let mut confirmed = |silent, wrong| {
+            let mut sample = || {
+                let answers = (0..SAMPLE).filter(|_| !dice.random_bool(silent)).count();
+                Vec::from_iter((0..answers).map(|_| exactly(if dice.random_bool(wrong) { DAY } else { 0 })))
+            };
+            (0..10_000).filter(|_| is_confirmed_by(0, &sample())).count()
+        };
+        assert!(confirmed(0.0, 0.51) < 100 && confirmed(0.33, 0.51) < 100);
+        assert!(confirmed(0.0, 0.05) > 9_900 && confirmed(0.33, 0.0) > 9_500);
     }
 
     /// A broker lives through comparisons in which any nodes are silent, and up to so many clocks are wrong.

@@ -11,3 +11,4 @@ pub mod clocks;
 pub mod deserted;
 pub mod gateway;
 pub mod lease;
+pub mod mandate;

@@ -22,6 +22,7 @@ pub enum Order {
     Attach(Box<Attach>),
     Request(Address, Request),
     Ask(ClientId, u64, Box<Question>),
+    AskOwner(ClientId, u64, TopicName),
     /// The connection can take deliveries again.
     Drained(ClientId),
     /// It has acted on all that came before a ping.
@@ -109,6 +110,13 @@ impl<'a> Cx<'a> {
     pub fn ask(&mut self, client: ClientId, question: Question) -> u64 {
         let id = self.fresh_id();
         self.order(Order::Ask(client, id, Box::new(question)));
+        id
+    }
+
+    /// The same for whether a plain topic exists, which its owner can tell without the catalogue.
+    pub fn ask_owner(&mut self, client: ClientId, topic: TopicName) -> u64 {
+        let id = self.fresh_id();
+        self.order(Order::AskOwner(client, id, topic));
         id
     }
 

@@ -109,6 +109,10 @@ impl From<Unplaced> for Fault {
                 Code::OutOfOrderSequenceNumber,
                 "this batch does not follow its producer's last one",
             ),
+            // Clients take this for a receipt without an offset.
+            Unplaced::StoredBefore => {
+                Self::new(Code::DuplicateSequenceNumber, "this batch is stored already")
+            }
             Unplaced::OldEpoch => Self::new(Code::InvalidProducerEpoch, "this producer has a later epoch"),
             Unplaced::NoRoom => {
                 Self::new(Code::NotEnoughReplicas, "the namespace has no memory left for another producer")

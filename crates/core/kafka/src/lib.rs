@@ -6,7 +6,7 @@
 //! - `server.rs` is the way in. It passes each frame to its `connection.rs`, which answers its *calls* in their order.
 //! - `calls/`, `groups/` and `admin/` carry the calls out. Each is a `call.rs`.
 //! - `homes/` has the consumer groups of the homes that the lane serves.
-//! - `session.rs` is what a connection's calls share: `login.rs`, each `reader.rs` and each `inlet.rs`.
+//! - `session.rs` is what a connection's calls share: `login.rs`, each `reader.rs` and each `publisher.rs`.
 //! - `mailbox.rs` takes what the lane says, and `context.rs` what is to be said to it.
 //! - `batches/` converts between Kafka's records and entries.
 //! - `frame.rs`, `brokers.rs`, `names.rs`, `fault.rs` and `port.rs` are plain values.
@@ -24,11 +24,11 @@ mod fault;
 mod frame;
 mod groups;
 mod homes;
-mod inlet;
 mod login;
 mod mailbox;
 mod names;
 mod port;
+mod publisher;
 mod reader;
 mod server;
 mod session;

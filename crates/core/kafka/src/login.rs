@@ -5,7 +5,7 @@ use lane::ClientId;
 use records::{DEFAULT_NAMESPACE, TopicName};
 use security::{Pass, Right, TokenError, TokenKeys};
 use smol_str::SmolStr;
-use topics::Habits;
+use topics::ClientQuirks;
 
 use crate::context::Cx;
 use crate::fault::Fault;
@@ -58,17 +58,17 @@ impl Login {
     /// Takes the connection as it is. Call it without a token only where none is needed.
     pub fn complete(&mut self, cx: &mut Cx) {
         if !std::mem::replace(&mut self.is_complete, true) {
-            let habits = Habits {
+            let client_quirks = ClientQuirks {
                 counts_reconnections: true,
                 closes_for_good: true,
                 knows_late_receipts: true,
                 goes_by_index: true,
-                ..Habits::default()
+                ..ClientQuirks::default()
             };
             cx.lane.client_identified(
                 self.client,
                 "Kafka",
-                habits,
+                client_quirks,
                 self.pass.as_ref().map(|pass| &*pass.subject),
             );
         }

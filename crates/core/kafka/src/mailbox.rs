@@ -17,7 +17,7 @@ pub const HOME: Attachment = Attachment::Consumer(u64::MAX);
 
 #[derive(Debug)]
 pub enum Heard {
-    /// For the reader or the inlet with this id.
+    /// For the reader or the publisher with this id.
     By(Attachment, News),
     /// The catalogue's answer to the question with this number. There is none if it is out of reach.
     Catalogue(u64, Option<Answer>),

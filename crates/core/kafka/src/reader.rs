@@ -91,7 +91,7 @@ impl Reader {
             key_ranges: None,
             allows_disorder: false,
         };
-        let from = if let Target::Index(index) = target { index } else { 0 };
+        let from = if let Target::Index(index) | Target::NewFirst(Some(index)) = target { index } else { 0 };
         Self {
             address: cx.attach(client, id, topic, Role::Consumer(options)),
             is_of_feed: records::feed::of_partition(topic.as_str()).is_some(),

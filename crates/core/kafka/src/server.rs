@@ -103,6 +103,7 @@ impl Kafka {
                 Order::Attach(attach) => Some(attach.address.client),
                 Order::Request(address, _) => Some(address.client),
                 Order::Ask(client, ..)
+                | Order::AskOwner(client, ..)
                 | Order::Drained(client)
                 | Order::Pong(client)
                 | Order::Close(client) => Some(*client),
@@ -120,6 +121,7 @@ impl Kafka {
                 Order::Attach(attach) => lane.attach(*attach, wires),
                 Order::Request(address, request) => lane.request_at_once(address, request, wires),
                 Order::Ask(client, id, question) => lane.ask(client, id, *question, wires),
+                Order::AskOwner(client, id, topic) => lane.ask_owner(client, id, topic, wires),
                 Order::Drained(client) => lane.client_drained(client, wires),
                 Order::Pong(client) => lane.client_ponged(client, 0, wires),
                 // Its call finds no home, and tries again until its time is up.

@@ -1,4 +1,4 @@
-//! What the calls of one connection share: its login, its readers and inlets, and the answers that have come for them.
+//! What the calls of one connection share: its login, its readers and publishers, and the answers that have come for them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,15 +13,15 @@ use topics::{Attachment, Target};
 use crate::batches::Incoming;
 use crate::context::{Cx, Order};
 use crate::fault::Fault;
-use crate::inlet::{Inlet, Outcomes};
 use crate::login::Login;
 use crate::mailbox::Heard;
 use crate::names::partition_named;
+use crate::publisher::{Outcomes, Publisher};
 use crate::reader::Reader;
 
 /// A reader holds retention back, so one that no fetch has named for this long is closed.
 const READER_IDLE_MAX: Duration = Duration::from_secs(30);
-const INLET_IDLE_MAX: Duration = Duration::from_secs(300);
+const PUBLISHER_IDLE_MAX: Duration = Duration::from_secs(300);
 
 /// A topic by its name in Kafka's protocol, and one of its partitions.
 pub type Partition = (SmolStr, i32);
@@ -33,8 +33,8 @@ pub struct Session {
     /// By their ids. One that only looks an offset up has no partition.
     readers: BTreeMap<u64, (Reader, Option<Partition>)>,
     reader_ids: BTreeMap<Partition, u64>,
-    inlets: BTreeMap<u64, (Inlet, Partition)>,
-    inlet_ids: BTreeMap<Partition, u64>,
+    publishers: BTreeMap<u64, (Publisher, Partition)>,
+    publisher_ids: BTreeMap<Partition, u64>,
     pub outcomes: Outcomes,
     /// What has come for the first call, by the numbers of its questions.
     pub answers: BTreeMap<u64, Option<Answer>>,
@@ -52,8 +52,8 @@ impl Session {
             login: Login::new(client),
             readers: BTreeMap::new(),
             reader_ids: BTreeMap::new(),
-            inlets: BTreeMap::new(),
-            inlet_ids: BTreeMap::new(),
+            publishers: BTreeMap::new(),
+            publisher_ids: BTreeMap::new(),
             outcomes: Outcomes::new(),
             answers: BTreeMap::new(),
             confirmations: BTreeMap::new(),
@@ -70,10 +70,10 @@ impl Session {
                 }
             }
             Heard::By(Attachment::Producer(id), news) => {
-                if let Some((inlet, _)) = self.inlets.get_mut(&id)
-                    && let Err(fault) = inlet.on_news(news, self.login.subject(), &mut self.outcomes, cx)
+                if let Some((publisher, _)) = self.publishers.get_mut(&id)
+                    && let Err(fault) = publisher.on_news(news, self.login.subject(), &mut self.outcomes, cx)
                 {
-                    self.close_inlet(id, &fault, cx);
+                    self.close_publisher(id, &fault, cx);
                 }
             }
             Heard::Catalogue(id, answer) => drop(self.answers.insert(id, answer)),
@@ -109,6 +109,7 @@ impl Session {
         let rights: &[Right] = match target {
             Target::First | Target::End => &[Right::Consume, Right::Produce, Right::Admin],
             Target::Index(_) | Target::Time(_) => &[Right::Consume],
+            Target::NewFirst(_) => &[Right::Admin],
         };
         self.login.require(&topic, rights, cx)?;
         let id = cx.fresh_id();
@@ -150,36 +151,35 @@ impl Session {
 
     /// Sends a batch, and returns the ticket under which its outcome will come.
     pub fn produce(&mut self, partition: &Partition, batch: Incoming, cx: &mut Cx) -> Result<u64, Fault> {
-        if !self.inlet_ids.contains_key(partition) {
+        if !self.publisher_ids.contains_key(partition) {
             let topic = partition_named(self.login.namespace(), &partition.0, partition.1, cx.lane)?;
             self.login.require(&topic, &[Right::Produce], cx)?;
             let id = cx.fresh_id();
-            self.inlets.insert(id, (Inlet::open(self.client, id, &topic, cx), partition.clone()));
-            self.inlet_ids.insert(partition.clone(), id);
+            self.publishers.insert(id, (Publisher::open(self.client, id, &topic, cx), partition.clone()));
+            self.publisher_ids.insert(partition.clone(), id);
         }
-        let (ticket, (inlet, _)) =
-            (cx.fresh_id(), self.inlets.get_mut(&self.inlet_ids[partition]).expect("it is open"));
-        inlet.push(ticket, batch, self.login.subject(), cx);
+        let (ticket, (publisher, _)) =
+            (cx.fresh_id(), self.publishers.get_mut(&self.publisher_ids[partition]).expect("it is open"));
+        publisher.push(ticket, batch, self.login.subject(), cx);
         Ok(ticket)
     }
 
     /// Gives every batch for this partition its outcome now.
     pub fn give_up_on(&mut self, partition: &Partition, cx: &mut Cx) {
-        if let Some(&id) = self.inlet_ids.get(partition) {
-            self.close_inlet(id, &Fault::unknown_outcome(), cx);
+        if let Some(&id) = self.publisher_ids.get(partition) {
+            self.close_publisher(id, &Fault::unknown_outcome(), cx);
         }
     }
 
-    /// Closes the readers and inlets that are no longer used.
+    /// Closes the readers and publishers that are no longer used.
     pub fn tidy(&mut self, cx: &mut Cx) {
         let now = cx.now();
         self.close_readers(|_, reader| now - reader.used_at > READER_IDLE_MAX, cx);
-        let idle = self
-            .inlets
-            .iter()
-            .filter(|(_, (inlet, _))| inlet.is_idle() && now - inlet.used_at > INLET_IDLE_MAX);
+        let idle = self.publishers.iter().filter(|(_, (publisher, _))| {
+            publisher.is_idle() && now - publisher.used_at > PUBLISHER_IDLE_MAX
+        });
         for id in Vec::from_iter(idle.map(|(&id, _)| id)) {
-            self.close_inlet(id, &Fault::elsewhere(), cx);
+            self.close_publisher(id, &Fault::elsewhere(), cx);
         }
     }
 
@@ -190,9 +190,9 @@ impl Session {
         }
     }
 
-    fn close_inlet(&mut self, id: u64, fault: &Fault, cx: &mut Cx) {
-        let (inlet, partition) = self.inlets.remove(&id).expect("it is open");
-        self.inlet_ids.remove(&partition);
-        inlet.close(fault, &mut self.outcomes, cx);
+    fn close_publisher(&mut self, id: u64, fault: &Fault, cx: &mut Cx) {
+        let (publisher, partition) = self.publishers.remove(&id).expect("it is open");
+        self.publisher_ids.remove(&partition);
+        publisher.close(fault, &mut self.outcomes, cx);
     }
 }

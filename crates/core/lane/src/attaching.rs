@@ -66,11 +66,12 @@ impl<P: Protocol> Attaching<'_, P> {
 
     /// Hands attaches to a shard that is ready, or has them wait for the catalogue.
     pub fn release(&mut self, shard: ShardId, attaches: impl IntoIterator<Item = WaitingAttach>) {
-        for waiting in attaches {
+        for mut waiting in attaches {
             let attach = &waiting.attach;
             let open = self.shards.table.get(shard).and_then(OwnedShard::open);
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
             let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));
+            let feeds_made = open.map_or(0, |open| open.topics.feeds_made());
             let requires_schema = matches!(attach.role, Role::Producer(_))
                 && self.shards.shared.policies.caps_of(&attach.topic).requires_schema == Some(true);
             let wants_translation = matches!(attach.role, Role::Producer(_))
@@ -98,6 +99,7 @@ impl<P: Protocol> Attaching<'_, P> {
                     attach.schema.as_ref().filter(|_| may_share && self.catalogue.recognitions.has_room())
                 {
                     let batch = self.catalogue.recognitions.join(shard, &attach.topic, schema);
+                    waiting.note_question(feeds_made);
                     self.hold(shard, waiting, Wait::Recognition(batch));
                     continue;
                 }
@@ -116,8 +118,12 @@ impl<P: Protocol> Attaching<'_, P> {
                     wants_translation,
                     reach: attach.reach,
                 };
-                let asked = self.catalogue.ask_admission(shard, admission);
-                self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Catalogue(id.0)));
+                let Some(asked) = self.catalogue.ask_admission(shard, admission, feeds_made) else {
+                    self.hold(shard, waiting, Wait::Shard);
+                    continue;
+                };
+                waiting.note_question(asked.feeds_made);
+                self.hold(shard, waiting, Wait::Catalogue(asked.id.0));
             }
         }
     }
@@ -126,7 +132,11 @@ impl<P: Protocol> Attaching<'_, P> {
     pub fn list_salvaged(&mut self, shard: ShardId) {
         let Some(open) = self.shards.table.get(shard).and_then(OwnedShard::open) else { return };
         for topic in open.topics.salvaged(&self.shards.shared) {
-            self.catalogue.ask_admission(shard, Admission::plain(topic.path().into()));
+            self.catalogue.ask_admission(
+                shard,
+                Admission::plain(topic.path().into()),
+                open.topics.feeds_made(),
+            );
         }
     }
 

@@ -8,7 +8,8 @@
 //! `journal/backup.md`.
 
 use ledger::cut::{Cut, Enclosure};
-use ledger::{Epoch, ShardId, Time};
+use ledger::owner::SentMark;
+use ledger::{Epoch, GenerationId, ShardId, Time};
 use probe::Bug;
 use serde::{Deserialize, Serialize};
 use topics::transactions::Letter;
@@ -25,6 +26,8 @@ pub enum Step {
     Hold(u64),
     /// Ends it.
     Cut(u64),
+    /// Asks how much of that beat's cuts the far rack has by now.
+    Far(u64),
 }
 
 /// The answer to a [`Step`]. Only that to a cut has anything, and only if the lane has held until then.
@@ -37,6 +40,9 @@ pub struct Cuts {
     /// Those of the quiet shards whose open generations have entries.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub enclosures: Vec<Enclosure>,
+    /// The answer to [`Step::Far`]: each shard's first generation that may be neither in the bucket nor in the far rack.
+    #[serde(skip)]
+    pub first_not_far: Vec<(ShardId, GenerationId)>,
 }
 
 #[derive(Default)]
@@ -44,6 +50,8 @@ pub(crate) struct Beats {
     pub hold: Option<Hold>,
     pub answers: Vec<Cuts>,
     pub is_sealed: bool,
+    /// The last beat that was cut, and what had been sent by then.
+    pub last_cut: Option<(u64, SentMark)>,
 }
 
 pub(crate) struct Hold {
@@ -73,6 +81,7 @@ impl Cuts {
     pub fn add(&mut self, other: Self) {
         self.shards.extend(other.shards);
         self.enclosures.extend(other.enclosures);
+        self.first_not_far.extend(other.first_not_far);
         self.transactions_below = self.transactions_below.max(other.transactions_below);
     }
 }

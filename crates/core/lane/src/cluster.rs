@@ -1,7 +1,7 @@
 //! A lane's view of the cluster, which most of its parts need.
 
 use ledger::owner::Env;
-use ledger::{Level, Now, ShardId};
+use ledger::{Level, Now, ShardId, WallTime};
 use records::{Sharding, TopicName};
 
 use crate::config::LaneConfig;
@@ -18,6 +18,8 @@ pub struct Cluster {
     pub has_news: bool,
     /// Whether the wall time may be used to date anything.
     pub has_time: bool,
+    /// Until when the lane may serve, if that is limited.
+    pub mandate: Option<WallTime>,
     pub sharding: Sharding,
     shards: u32,
 }
@@ -28,15 +30,23 @@ impl Cluster {
         let mut env = Env::new(now, settings.replication, tuning.log, tuning.timeouts, config.seed);
         env.cluster = settings.id;
         env.level = Level::ONE;
+        env.far_rack.clone_from(&tuning.far_rack);
         Self {
             env,
-            directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun()),
+            directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun())
+                .with_home(tuning.home.clone()),
             lane: config.lane,
             has_news: false,
             has_time: true,
+            mandate: tuning.far_rack.as_ref().map(|_| WallTime(0)),
             sharding: Sharding::new(settings.shards),
             shards: settings.shards,
         }
+    }
+
+    #[inline]
+    pub fn lacks_mandate(&self) -> bool {
+        self.mandate.is_some_and(|until| until <= self.env.now.wall)
     }
 
     pub fn shard_of(&self, topic: &TopicName) -> ShardId {
@@ -57,5 +67,6 @@ impl Cluster {
             && self.env.nodes.connected() >= self.env.replication.ack_quorum()
             && self.env.roll_call.is_over
             && self.has_time
+            && !self.lacks_mandate()
     }
 }

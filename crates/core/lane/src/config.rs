@@ -7,6 +7,8 @@ use ledger::{ClusterSettings, Owner, Timeouts};
 
 use topics::TopicTuning;
 
+use crate::Home;
+
 /// Who a lane is, and its settings.
 #[derive(Clone, Debug)]
 pub struct LaneConfig {
@@ -33,6 +35,10 @@ pub struct Tuning {
     pub message_bytes_max: usize,
     /// Whether the balancer may move shards.
     pub balance: bool,
+    /// The racks whose brokers own the shards while they can.
+    pub home: Home,
+    /// The rack from which another cluster could go on. With one, the lane serves only [under a mandate](crate::Input::Mandate).
+    pub far_rack: Option<smol_str::SmolStr>,
     /// How long a lookup or an attach waits for a takeover, and a list of topics for the metadata store. Keep it
     /// within the clients' operation timeout.
     pub hold_seconds: u64,
@@ -59,6 +65,8 @@ impl Default for Tuning {
             unconfirmed_bytes: 32 << 20,
             message_bytes_max: 5 << 20,
             balance: true,
+            home: Home::default(),
+            far_rack: None,
             hold_seconds: 20,
             keep_alive_seconds: NonZeroU32::new(30).expect("this is not zero"),
             inquiry_bytes: 128 << 20,

@@ -13,7 +13,9 @@ use ledger::{BrokerRecord, NodeName, Owner, ShardId, ShardRecord, Time, Versione
 use rustc_hash::FxBuildHasher;
 use smol_str::SmolStr;
 
-/// How many successors listen to the witnesses. Later ones act when the owner's lease runs out.
+use crate::home::Home;
+
+/// How many successors listen to the witnesses, at home and again away from it. Later ones act when the owner's lease runs out.
 const WATCHERS: usize = 3;
 /// How many brokers a client is sent to in search of one that knows an owner. Stock clients follow 20 redirects.
 const SEARCHED: usize = 8;
@@ -29,6 +31,8 @@ pub struct Member {
     pub accused_at: Option<Time>,
     /// When they last said that, or only that it had been silent for a moment.
     pub suspected_at: Option<Time>,
+    /// Whether the cluster has a [`Home`], and this broker is outside it.
+    pub is_away: bool,
     name_hash: u64,
 }
 
@@ -44,17 +48,20 @@ pub struct KnownShard {
     pub is_claimed: bool,
     /// Whether its owner is known not to have opened a generation of its own yet.
     pub is_recovering: bool,
+    /// The run of the broker that lost it at the start of this epoch, if no move was planned.
+    pub taken_from: Option<ledger::Incarnation>,
 }
 
 #[derive(Debug)]
 pub struct Directory {
     me: Owner,
+    home: Home,
     /// How long an accused broker is left out of the order of succession.
     shun_for: Duration,
     /// Indexed by shard.
     shards: Vec<Option<KnownShard>>,
     members: BTreeMap<NodeName, Member>,
-    /// The rack that has over half of them, if one has.
+    /// The rack that has over half of those at home, if one has.
     main_rack: Option<SmolStr>,
     /// When each broker's record vanished, until it returns.
     departed: BTreeMap<NodeName, Time>,
@@ -66,6 +73,8 @@ pub struct Directory {
     pub moves: Vec<Move>,
     /// When this lane heard of them.
     pub moves_since: Time,
+    /// Whether it heard them announced. The quiet for those that it only found when it started may long be over.
+    pub heard_announcement: bool,
     /// When each shard's owner last asked that its move be put off.
     held_at: BTreeMap<ShardId, Time>,
     /// When each one last said that it need wait no longer, and in which epoch.
@@ -84,6 +93,7 @@ impl Directory {
     pub fn new(me: Owner, shards: u32, shun_for: Duration) -> Self {
         Self {
             me,
+            home: Home::default(),
             shun_for,
             shards: (0..shards).map(|_| None).collect(),
             members: BTreeMap::new(),
@@ -93,6 +103,7 @@ impl Directory {
             has_followed: false,
             moves: Vec::new(),
             moves_since: Time::default(),
+            heard_announcement: false,
             held_at: BTreeMap::new(),
             invited_at: BTreeMap::new(),
             watched: BTreeSet::new(),
@@ -100,6 +111,11 @@ impl Directory {
             members_changed: false,
             watch_changed: false,
         }
+    }
+
+    /// Call it before any broker is known.
+    pub fn with_home(self, home: Home) -> Self {
+        Self { home, ..self }
     }
 
     pub fn me(&self) -> &Owner {
@@ -134,7 +150,20 @@ impl Directory {
             let epoch_since = same_epoch.map_or(now, |known| known.epoch_since);
             let is_recovering = same_epoch.is_none_or(|known| known.is_recovering)
                 && known.as_ref().is_some_and(|known| known.record.value.open == record.value.open);
-            *known = Some(KnownShard { record, since: now, epoch_since, is_recovering, is_claimed: false });
+            let before = known.as_ref().map(|known| &known.record.value);
+            let is_planned =
+                |it: &ShardRecord| self.moves.iter().any(|m| (m.shard, m.epoch) == (shard, it.epoch));
+            let loser = before.filter(|it| it.owner != record.value.owner && !is_planned(it));
+            let taken_from =
+                same_epoch.map_or(loser.map(|it| it.owner.incarnation), |known| known.taken_from);
+            *known = Some(KnownShard {
+                record,
+                since: now,
+                epoch_since,
+                is_recovering,
+                taken_from,
+                is_claimed: false,
+            });
             self.review(shard);
         }
     }
@@ -153,7 +182,7 @@ impl Directory {
         let is_mine = record.owner == self.me;
         let owner_stays = self.member(&record.owner).is_some_and(|owner| !owner.record.leaving);
         let is_unsettled = is_mine || !owner_stays || record.open.is_none();
-        let is_watched = !is_mine && self.rank(shard, WATCHERS) < WATCHERS;
+        let is_watched = !is_mine && self.rank_on_own_side(shard, WATCHERS) < WATCHERS;
         for (set, belongs) in [(&mut self.watched, is_watched), (&mut self.unsettled, is_unsettled)] {
             if belongs {
                 set.insert(shard);
@@ -181,7 +210,7 @@ impl Directory {
         let is_owners = |step: &Move| step.is_hold() || step.is_invitation();
         let (owners, moves): (Vec<_>, Vec<_>) = steps.into_iter().partition(is_owners);
         if owners.is_empty() || moves != self.moves {
-            self.moves_since = now;
+            (self.moves_since, self.heard_announcement) = (now, self.has_followed);
         }
         self.moves = moves;
         for step in owners {
@@ -228,9 +257,11 @@ impl Directory {
                 self.members_changed = true;
                 self.departed.remove(&name);
                 let name_hash = FxBuildHasher.hash_one(name.as_bytes());
+                let is_away = self.home.excludes(record.rack.as_ref());
+                let (accused_at, suspected_at) = (None, None);
                 self.members.insert(
                     name.clone(),
-                    Member { name, record, since: now, accused_at: None, suspected_at: None, name_hash },
+                    Member { name, record, since: now, accused_at, suspected_at, is_away, name_hash },
                 );
             }
             None => {
@@ -240,7 +271,8 @@ impl Directory {
                 }
             }
         }
-        let mut racks: Vec<_> = self.members.values().map(|member| member.record.rack.as_ref()).collect();
+        let at_home = self.members.values().filter(|member| !member.is_away);
+        let mut racks: Vec<_> = at_home.map(|member| member.record.rack.as_ref()).collect();
         racks.sort_unstable();
         let main = racks.chunk_by(|one, other| one == other).find(|rack| 2 * rack.len() > racks.len());
         self.main_rack = main.and_then(|rack| rack[0].cloned());
@@ -342,11 +374,13 @@ impl Directory {
     ///
     /// The owner's own rack comes last, since it may have died with the owner, and each successor waits for those before
     /// it. That is not so if the rack has most of the brokers: the few others would get all that any of them loses.
-    fn precedence_in(&self, shard: ShardId) -> impl Fn(&Member) -> (bool, u64) {
+    ///
+    /// All brokers at home come before any that is away.
+    fn precedence_in(&self, shard: ShardId) -> impl Fn(&Member) -> (bool, bool, u64) {
         let owner = self.shard(shard).and_then(|known| self.member(&known.record.value.owner));
         let rack =
             owner.map(|owner| &owner.record.rack).filter(|&rack| rack.is_some() && *rack != self.main_rack);
-        move |member| (rack != Some(&member.record.rack), member.precedence(shard))
+        move |member| (!member.is_away, rack != Some(&member.record.rack), member.precedence(shard))
     }
 
     fn successors(&self, shard: ShardId) -> impl Iterator<Item = &Member> {
@@ -383,9 +417,22 @@ impl Directory {
 
     /// How many successors come before this broker, counting no further than `limit`.
     pub fn rank(&self, shard: ShardId, limit: usize) -> usize {
+        if probe::planted(probe::Bug::WaitForHome) && self.member(&self.me).is_some_and(|me| me.is_away) {
+            return limit.min(1000);
+        }
+        self.before_me(shard).take(limit).count()
+    }
+
+    /// The same among those at home, or among those away, whichever this broker is. All of home can fail at once.
+    fn rank_on_own_side(&self, shard: ShardId, limit: usize) -> usize {
+        let is_away = self.member(&self.me).is_some_and(|me| me.is_away);
+        self.before_me(shard).filter(|member| member.is_away || !is_away).take(limit).count()
+    }
+
+    fn before_me(&self, shard: ShardId) -> impl Iterator<Item = &Member> {
         let precedence = self.precedence_in(shard);
         let mine = self.member(&self.me).map(&precedence);
-        self.successors(shard).filter(|member| Some(precedence(member)) > mine).take(limit).count()
+        self.successors(shard).filter(move |member| Some(precedence(member)) > mine)
     }
 }
 

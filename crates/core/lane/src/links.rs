@@ -132,13 +132,14 @@ impl Links {
                 self.refusal = None;
                 env.nodes.welcomed(welcome);
             }
-            Reply::Welcome(_) => {}
+            Reply::Welcome(_) | Reply::Scanned(_) => {}
             Reply::Unwelcome(reason) => {
                 tracing::warn!(node = %link.node, "a storage node refused this broker: {reason}");
                 self.refusal = Some(reason);
                 self.disconnect(id, env, out);
             }
             Reply::Status(status) | Reply::Pong { status, .. } => env.nodes.set_status(&link.node, status),
+            Reply::Load(sum) => env.on_load(sum),
             Reply::Behind => {
                 // It says so even after a short pause, which is no sign of a shortage.
                 let (now, long) = (env.now.time, env.timeouts.slow() / 2);
@@ -235,6 +236,9 @@ impl Links {
             let node = env.nodes.get(&name).expect("a pinged node is known");
             let id = self.open(&name, node, Class::Write, now, out);
             self.send(id, Request::Ping, now, out);
+            if let Some(load) = env.load_for(&name) {
+                out.request(id, Request::Load(load));
+            }
         }
         let rack = env.rack.as_ref();
         env.nodes.send_outgoing(|name, node, outgoing| {

@@ -43,6 +43,8 @@ pub enum Input {
     Doubted,
     /// This broker has failed, so the connections that its door has relayed here are dead.
     DoorLost(Incarnation),
+    /// Whether this broker is cut off, and has shut its own door. A client that comes through that is told only of schemas.
+    DoorShut(bool),
     /// The gateway at this IP address has failed, so the connections that have come through it are dead.
     GatewayLost([u8; 16]),
     /// Another lane has written.
@@ -53,6 +55,9 @@ pub enum Input {
     Enclosed(std::sync::Arc<std::collections::BTreeMap<ledger::Key, u64>>),
     /// Whether the cluster is being handed over. While it is, the lane hangs up on every client, and rolls after each cut.
     Seal(bool),
+    /// No other cluster will have taken this one's place before this time. From then on the lane hangs up on every client, and
+    /// takes no shard. It reads the clock itself, so that holds from its first turn after a pause.
+    Mandate(ledger::WallTime),
     /// Whether other nodes have vouched for the wall time. Until they have, the lane takes no shard and no device.
     HasTime(bool),
 }

@@ -175,9 +175,14 @@ impl ClosedGeneration {
         Some(self.archived?.name(shard, self))
     }
 
+    /// About how much of the bucket's cache a feed needs while it reads here: two of a generation's 32 rows, and its head.
+    pub fn held_by_a_feed(&self) -> u64 {
+        self.bytes() / self.originals().max(1) / 14
+    }
+
     /// Whether an owner that has a bucket must yet upload it. Its contents never are, since later ones replace them.
     pub fn awaits_upload(&self) -> bool {
-        self.archived.is_none() && self.ledgers.keys().any(|&ledger| ledger != LedgerId::CONTENTS)
+        self.archived.is_none() && self.ledgers.ids().any(|ledger| ledger != LedgerId::CONTENTS)
     }
 
     /// What must be uploaded, and is in none of `packs`.

@@ -65,29 +65,42 @@ pub struct Saved {
 }
 
 /// Whether this node is to keep its copy up to date. Each that does hears of every write, so a large cluster has only a
-/// few in each rack.
+/// few: over twice the ack quorum in all, and an ack quorum in each rack.
 pub fn is_keeper(roll: &Roll, me: &str) -> bool {
     let Some(own) = roll.nodes.get(me) else { return true };
-    let goes_first = |(name, node): &(&NodeName, &StorageRecord)| {
-        let stays = counts(node) && node.state == StorageState::Active;
-        name.as_str() < me && node.rack == own.rack && stays && roll.present.contains(*name)
+    let stays = |name: &NodeName, node: &StorageRecord| {
+        counts(node) && node.state == StorageState::Active && roll.present.contains(name)
     };
-    roll.nodes.iter().filter(goes_first).count() <= 2 * roll.ack_quorum
+    let present = roll.nodes.iter().filter(|&(name, node)| stays(name, node));
+    let racks = present.map(|(_, node)| &node.rack).collect::<BTreeSet<_>>().len().max(1);
+    let per_rack = (2 * roll.ack_quorum + 1).div_ceil(racks).max(roll.ack_quorum);
+    let goes_first = |&(name, node): &(&NodeName, &StorageRecord)| {
+        name.as_str() < me && node.rack == own.rack && stays(name, node)
+    };
+    roll.nodes.iter().filter(goes_first).count() < per_rack
 }
 
-/// Whether the cluster has Qa disks for the catalogue. Until then [`saved_up_to`] vouches for too few, so an owner must not
-/// be told anything that a lost store would make wrong.
+/// Whether the cluster has Qa disks for the catalogue. Until then [`saved_up_to`] may vouch for too few, so an owner must
+/// not be told anything that a lost store would make wrong.
 pub fn has_enough_keepers(nodes: &BTreeMap<NodeName, StorageRecord>, replication: Replication) -> bool {
     nodes.values().filter(|node| counts(node)).count() >= replication.ack_quorum()
 }
 
-/// The revision up to which Qa disks have the catalogue, in two racks if the cluster is to outlive one. A cluster with
-/// fewer nodes stores no message, and waits only for those that it has.
+/// The revision up to which Qa disks have the catalogue, in two racks if the cluster is to outlive one. A cluster to
+/// which fewer nodes have come has stored no message, and waits only for those that it has. One that has lost nodes may
+/// have messages, and saves nothing until others have joined.
 pub fn saved_up_to(
     nodes: &BTreeMap<NodeName, StorageRecord>,
     saved: &BTreeMap<NodeName, Saved>,
     replication: Replication,
 ) -> Revision {
+    let has_come = |node: &&StorageRecord| node.standing.is_member || node.standing.joined_with.is_some();
+    if !has_enough_keepers(nodes, replication)
+        && nodes.values().filter(has_come).count() >= replication.ack_quorum()
+        && !probe::planted(Bug::LastKeeperSavesAlone)
+    {
+        return Revision::ABSENT;
+    }
     let copy_of = |(name, node): (&NodeName, &StorageRecord)| {
         let saved = saved.get(name).filter(|saved| saved.disk == node.disk);
         counts(node).then(|| (Reverse(saved.map_or(Revision::ABSENT, |saved| saved.revision)), name.clone()))

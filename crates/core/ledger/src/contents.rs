@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::put;
 use crate::record::{Archived, Fork, Volume};
 use crate::{
-    ClosedGeneration, EntryId, Epoch, Extent, GenerationFormat, GenerationId, Holder, Incarnation, LedgerId,
+    ClosedGeneration, EntryId, Epoch, Extents, GenerationFormat, GenerationId, Holder, Incarnation, LedgerId,
     NodeName, OpenGeneration, Owner, Payload, Ranges, Repair, Revision, RollCallId, SeatSet, ShardRecord,
     SwapId, Tenure, WallTime,
 };
@@ -81,7 +81,7 @@ struct ListedFields {
     closed_at: WallTime,
     seats: Vec<Option<Holder>>,
     extra_holders: Vec<Holder>,
-    ledgers: BTreeMap<LedgerId, Extent>,
+    ledgers: Extents,
     repairs: Vec<Repair>,
     vouched: SeatSet,
     lost: Ranges,
@@ -136,7 +136,7 @@ impl Trims {
     /// The record's ledgers that are to go. A volume's index goes with the last of the others.
     pub fn ledgers_in(&self, closed: &ClosedGeneration) -> Vec<LedgerId> {
         let mut ledgers: Vec<_> =
-            closed.ledgers.keys().copied().filter(|&ledger| self.covers(ledger, closed.last())).collect();
+            closed.ledgers.ids().filter(|&ledger| self.covers(ledger, closed.last())).collect();
         if closed.volume.is_some() && ledgers.len() + 1 == closed.ledgers.len() {
             ledgers.push(LedgerId::INDEX);
         }
@@ -202,6 +202,7 @@ pub(crate) fn join<'a>(entry: impl Fn(EntryId) -> Option<&'a Bytes>) -> Option<(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Extent;
     use crate::protocol::FRAME_BYTES_MAX;
 
     #[test]

@@ -72,10 +72,8 @@ impl Cut {
         }
         let mut records = contents.closed;
         records.retain_mut(|record| {
-            for ledger in contents.trims.ledgers_in(record) {
-                record.ledgers.remove(&ledger);
-            }
-            record.ledgers.remove(&LedgerId::CONTENTS);
+            record.ledgers.remove(&contents.trims.ledgers_in(record));
+            record.ledgers.remove(&[LedgerId::CONTENTS]);
             !record.ledgers.is_empty()
         });
         records.extend(contents.record.open.and_then(|open| open.close(self.ends.clone(), Vec::new(), at)));

@@ -61,6 +61,18 @@ impl Gauge {
         Self { patience, debt: Duration::ZERO, well_at: Time::default(), probation: Duration::ZERO }
     }
 
+    /// Changes the debt at which it will be sick. One that is sick already keeps the patience that it was judged by.
+    pub fn set_patience(&mut self, patience: Duration, now: Time) {
+        if !self.is_sick(now) {
+            self.patience = patience;
+        }
+    }
+
+    /// The time that it has been behind and has yet to repay, up to its patience.
+    pub fn debt(&self) -> Duration {
+        self.debt
+    }
+
     /// Takes the verdict on the time that has `elapsed` since the last.
     pub fn judge(&mut self, is_behind: bool, elapsed: Duration, now: Time) {
         if !is_behind {

@@ -10,6 +10,7 @@ pub mod catalogue_copy;
 pub mod contents;
 pub mod cut;
 mod entry;
+mod extents;
 pub mod gauge;
 #[cfg(test)]
 mod golden;
@@ -19,6 +20,7 @@ pub mod lineage;
 pub mod log;
 pub mod meta;
 pub mod owner;
+pub mod packed;
 pub mod pledge;
 pub mod prefetch;
 pub mod protocol;
@@ -38,6 +40,7 @@ pub mod volume;
 pub mod witness;
 
 pub use entry::{AppendTime, Entry, EntryRef, Extent, Payload, Position, Ranges, payload_bytes};
+pub use extents::Extents;
 pub use formats::{Level, NotFinalized};
 pub use id::{
     ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, RollCallId,

@@ -7,15 +7,25 @@
 use std::collections::VecDeque;
 
 const LINE_BYTES: usize = 64;
+/// The cache into which lines are fetched. The first level can await only two dozen lines, and AMD's processors drop the
+/// requests beyond those, which is most of a batch. See `journal/prefetches-that-arrive.md`.
+const SECOND_LEVEL: i32 = 1;
 
 /// Asks for all of a value, but for nothing that it points to.
 #[inline]
 pub fn prefetch<T>(value: *const T) {
-    let line_at = |offset| branches::prefetch_read_data::<u8, 0>(value.cast::<u8>().wrapping_add(offset));
-    for line in 0..size_of::<T>().div_ceil(LINE_BYTES) {
+    prefetch_first(value, size_of::<T>());
+}
+
+/// Asks for the first `bytes` of a value.
+#[inline(always)]
+pub fn prefetch_first<T>(value: *const T, bytes: usize) {
+    let line_at =
+        |offset| branches::prefetch_read_data::<u8, SECOND_LEVEL>(value.cast::<u8>().wrapping_add(offset));
+    for line in 0..bytes.div_ceil(LINE_BYTES) {
         line_at(line * LINE_BYTES);
     }
-    line_at(size_of::<T>().saturating_sub(1));
+    line_at(bytes.saturating_sub(1));
 }
 
 /// Asks for what is in a box, if there is one.
@@ -24,6 +34,12 @@ pub fn prefetch_boxed<T>(boxed: &Option<Box<T>>) {
     if let Some(value) = boxed.as_deref() {
         prefetch(value);
     }
+}
+
+/// Asks for a message that is about to be delivered. The processor follows a longer one by itself.
+#[inline]
+pub fn prefetch_message(bytes: &[u8]) {
+    prefetch_first(bytes.as_ptr(), 5 * LINE_BYTES);
 }
 
 /// Asks for a list's last item, and for the room behind it.

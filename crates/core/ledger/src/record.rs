@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    ClusterId, DiskId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Ranges,
+    ClusterId, DiskId, Epoch, Extent, Extents, GenerationId, Incarnation, Key, LedgerId, NodeName, Ranges,
     Replication, Revision, RollCallId, SeatSet, ShardId, SwapId, Tenure, WallTime,
 };
 
@@ -134,7 +134,7 @@ pub struct ClosedGeneration {
     /// that found a copy which the record did not name. They never replace a seat.
     pub extra_holders: Vec<Holder>,
     /// Every ledger that has entries and has not been trimmed.
-    pub ledgers: BTreeMap<LedgerId, Extent>,
+    pub ledgers: Extents,
     /// Seats on their way to other nodes. Each stays with its holder until the target has all of it.
     pub repairs: Vec<Repair>,
     /// The seats whose holders have checked that they have every entry. Once all have, the extra holders are
@@ -194,7 +194,7 @@ pub struct Source {
     pub tenure: Tenure,
     pub seats: Vec<Option<Holder>>,
     pub extra_holders: Vec<Holder>,
-    pub ledgers: BTreeMap<LedgerId, Extent>,
+    pub ledgers: Extents,
 }
 
 /// The move of one seat's share to another node.
@@ -352,7 +352,7 @@ impl OpenGeneration {
             closed_at,
             seats,
             extra_holders,
-            ledgers,
+            ledgers: ledgers.into(),
             repairs: Vec::new(),
             vouched: SeatSet::EMPTY,
             lost: Ranges::new(),

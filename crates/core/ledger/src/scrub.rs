@@ -4,6 +4,9 @@
 //! shard needs has been read intact since that round began. That date is kept in the bucket, and lets a restore go ahead
 //! without reading the whole archive. A round does not pass damage: it waits there until that is mended or given up. See
 //! `journal/scrub.md`.
+//!
+//! A deposed owner can still reach the bucket, and does not know what its successor has taken off the disks. So a round is
+//! dated by the last moment at which its owner is known to have had none.
 
 use std::time::Duration;
 
@@ -20,10 +23,12 @@ pub struct Step {
     pub shard: ShardId,
     /// The owner's open generation.
     pub open: GenerationId,
-    /// The archived records, up to the last one that has left the disks.
+    /// The archived records, up to the last one that has left the disks, or is being read back in order to.
     pub records: Vec<ClosedGeneration>,
     /// By the owner's clock.
     pub now: WallTime,
+    /// So long ago it sent a barrier that has passed.
+    pub owned_ago: Duration,
     /// How long a round is to take.
     pub round: Duration,
     /// What this owner's last step has returned.
@@ -62,6 +67,13 @@ pub struct Progress {
     pub due_at: WallTime,
     /// What is wrong with the generation that is [damaged](State::damaged).
     pub finding: Option<String>,
+}
+
+impl Step {
+    /// The date of a round that begins with this step.
+    pub fn owned_at(&self) -> WallTime {
+        WallTime(self.now.0.saturating_sub(self.owned_ago.as_micros().div_ceil(1000) as u64))
+    }
 }
 
 impl State {

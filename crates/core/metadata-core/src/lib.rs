@@ -18,7 +18,7 @@ pub use cluster::{
 };
 use cluster::{origin, starts};
 pub use memory::{MemoryStore, at_once, if_known, without_waiting};
-pub use recovery::{backup, curfew, inheritance, late_rights, latecomer, rebuild, reinstate};
+pub use recovery::{backup, freeze, inheritance, late_rights, latecomer, rebuild, reinstate};
 pub use store::encoding::{self, Record};
 pub use store::error::{Error, Fatal};
 pub use store::{checksum, key, kv, pages};

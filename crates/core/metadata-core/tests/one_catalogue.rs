@@ -14,7 +14,7 @@ use ledger::{
     ClusterId, ClusterSettings, DiskId, Holder, Incarnation, NodeName, Presence, Revision, Standing,
     StorageRecord, StorageState,
 };
-use metadata_core::curfew::Curfew;
+use metadata_core::freeze::CatalogueFreeze;
 use metadata_core::kv::{Op, Outcome, Store, Txn};
 use metadata_core::reinstate::{self, Held};
 use metadata_core::{Error, MemoryStore, at_once, copy, if_known, key, roll_call, seats};
@@ -182,13 +182,13 @@ impl World {
 
     /// Reads and changes its records until a request fails. `possible` is what each may hold.
     async fn use_catalogue(&self, client: usize, possible: &mut [Vec<Option<u32>>]) -> Result<(), Error> {
-        let (store, curfew) = (Connection(self, Cell::default()), Curfew::default());
+        let (store, freeze) = (Connection(self, Cell::default()), CatalogueFreeze::default());
         let pause = || std::future::ready(self.below(8) > 0);
         loop {
             let record = self.below(RECORDS);
             let key = key::topic(&format!("a/b/{client}-{record}"));
             if self.below(2) == 0 {
-                let read = curfew.transact(&store, Txn::of([Op::Get(key.clone())]), pause).await?;
+                let read = freeze.transact(&store, Txn::of([Op::Get(key.clone())]), pause).await?;
                 let found = read.reads[0].first().map(|item| item.decode::<u32>().unwrap());
                 if !possible[record].contains(&found) {
                     self.wrong_answer
@@ -202,7 +202,7 @@ impl World {
             copy::make_noticeable(&mut txn);
             possible[record].push(value);
             let call = roll_call::version(&store).await?.roll_call;
-            let revision = curfew.transact(&store, txn, pause).await?.revision;
+            let revision = freeze.transact(&store, txn, pause).await?.revision;
             self.answers.update(|count| count + 1);
             for _ in 0..self.below(30) {
                 let_others_run().await;

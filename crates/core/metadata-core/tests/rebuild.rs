@@ -221,3 +221,19 @@ fn a_change_is_saved_once_two_disks_in_two_racks_have_it() {
     assert_eq!(reached(["x", "x", "y", "z"]), 7);
     assert_needs(Bug::OneCopyOfCatalogue, || reached(["x"; 4]) == 8);
 }
+
+#[test]
+fn the_last_member_saves_nothing_alone() {
+    let reached = |others: &[StorageRecord]| {
+        let names = || NAMES.into_iter().map(Into::into);
+        let nodes = names().zip([&[member("x")], others].concat()).collect();
+        let saved = names().map(|name| (name, Saved { disk: DiskId(1), revision: Revision(9) })).collect();
+        saved_up_to(&nodes, &saved, Default::default())
+    };
+    let forgotten = StorageRecord { state: StorageState::Lost, ..member("x") };
+    let replaced = forgotten.clone().restarted_as(StorageRecord { disk: DiskId(2), ..member("x") });
+    assert_eq!(reached(&[]), Revision(9), "no message can have been stored");
+    assert_eq!(reached(&[forgotten.clone(), member("x")]), Revision(9));
+    assert_eq!(reached(&[replaced]), Revision::ABSENT);
+    assert_needs(Bug::LastKeeperSavesAlone, || reached(std::slice::from_ref(&forgotten)) == Revision::ABSENT);
+}

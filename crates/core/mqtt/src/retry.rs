@@ -6,6 +6,9 @@ use ledger::Time;
 
 /// A connection ends if a shard leaves it without an answer for this long. It may be this broker that is cut off.
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// The same for a question of which the shard keeps saying that it waits its turn. Another connection would wait at the same
+/// place, and cost a handshake besides. There is a limit only because a device that is left unread may have died unnoticed.
+pub const PATIENCE_IN_A_QUEUE: Duration = Duration::from_secs(300);
 /// A question is repeated after a third of the time that it has waited, within these bounds.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 

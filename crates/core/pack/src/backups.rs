@@ -28,6 +28,11 @@ pub fn point(cluster: ClusterId, time: WallTime) -> String {
     format!("{cluster}/points/{}", time.0)
 }
 
+/// A restore point whose newest entries are in the far rack.
+pub fn far_point(cluster: ClusterId, time: WallTime) -> String {
+    format!("{cluster}/far/{}", time.0)
+}
+
 /// The folder of a series' pieces.
 pub fn series(cluster: ClusterId, began: WallTime, random: u64) -> String {
     format!("{cluster}/pieces/{}-{random:016x}", began.0)
@@ -79,6 +84,11 @@ pub async fn written(bucket: &impl Bucket, cluster: ClusterId) -> Result<BTreeSe
 /// The times of those that can be restored.
 pub async fn published(bucket: &impl Bucket, cluster: ClusterId) -> Result<BTreeSet<WallTime>> {
     times_in(bucket, format!("{cluster}/points")).await
+}
+
+/// The times of its far points.
+pub async fn far_points(bucket: &impl Bucket, cluster: ClusterId) -> Result<BTreeSet<WallTime>> {
+    times_in(bucket, format!("{cluster}/far")).await
 }
 
 /// The folders of the series that began before this time.

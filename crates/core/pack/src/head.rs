@@ -74,7 +74,7 @@ impl Head {
 
     /// Those that this record's ledgers are read from.
     pub fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
-        let is_wanted = |ledger| ledger == LedgerId::INDEX || record.ledgers.contains_key(&ledger);
+        let is_wanted = |ledger| ledger == LedgerId::INDEX || record.ledgers.contains(ledger);
         let mut are_read = vec![false; self.packs.iter().map(|pack| pack.blocks.len()).sum()];
         for own in
             self.runs().chunk_by(|one, next| one.ledger == next.ledger).filter(|own| is_wanted(own[0].ledger))
@@ -92,7 +92,7 @@ impl Head {
     pub(crate) fn replacing(&self, earlier: Self) -> Self {
         let has_more = |pack: &Pack| {
             let mut runs = pack.blocks.iter().flat_map(|block| &block.entries);
-            runs.any(|(ledger, _)| !self.record.ledgers.contains_key(ledger))
+            runs.any(|(ledger, _)| !self.record.ledgers.contains(*ledger))
         };
         let mut head = self.clone();
         head.packs.extend(earlier.packs.into_iter().filter(has_more));

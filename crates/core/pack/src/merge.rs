@@ -26,12 +26,12 @@ impl<B: Bucket> Archive<B> {
                 originals.push(source);
             }
         }
-        let index = draft.ledgers[&LedgerId::INDEX];
+        let index = draft.ledgers.get(LedgerId::INDEX).unwrap();
         let (mut packs, mut pages, mut bytes) = (Vec::new(), Vec::new(), 0);
         let page = |id: u64| async move {
             let (ledger, mut theirs) = (LedgerId(id as u32), Vec::new());
             for (source, &name) in draft.sources().iter().zip(sources) {
-                let has_page = source.is_volume() && source.ledgers.contains_key(&ledger);
+                let has_page = source.is_volume() && source.ledgers.contains(ledger);
                 theirs.push(if has_page { Some(self.page(name, ledger).await?) } else { None });
             }
             let payload = page::merge(draft, ledger, |place| theirs[place].as_ref());

@@ -53,7 +53,7 @@ impl<B: Bucket> Archive<B> {
         state.under_way.take_if(|(began_at, _)| step.now < *began_at);
         let (before, mut finding) = (state.clone(), None);
         if due_at(&state, step) <= step.now || state.damaged.is_some() {
-            let (began_at, mut last) = state.under_way.unwrap_or((step.now, GenerationId(0)));
+            let (began_at, mut last) = state.under_way.unwrap_or((step.owned_at(), GenerationId(0)));
             let damage = self.read_on(step, &mut last).await?;
             (state.damaged, finding) = damage.map(|(at, error)| (at, error.to_string())).unzip();
             state.under_way = Some((began_at, last));
@@ -65,7 +65,9 @@ impl<B: Bucket> Archive<B> {
         }
         let is_news = (&state.rounds, state.damaged) != (&before.rounds, before.damaged)
             || state.under_way.is_some() != before.under_way.is_some();
-        if is_news || (state != before && after(saved_at, step.round / SAVES_PER_ROUND) <= step.now) {
+        // A deposed owner may have written over a finding.
+        let may_differ = state != before || state.damaged.is_some();
+        if is_news || (may_differ && after(saved_at, step.round / SAVES_PER_ROUND) <= step.now) {
             let name = name(step.home, step.shard);
             self.bucket.put(&name, object::encode(&name, &state)).await?;
             saved_at = step.now;

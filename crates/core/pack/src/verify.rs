@@ -75,7 +75,7 @@ impl<B: Bucket> Archive<B> {
         depth: Depth,
     ) -> Result<()> {
         let has_state = |block: &Block| {
-            record.ledgers.contains_key(&LedgerId::STATE)
+            record.ledgers.contains(LedgerId::STATE)
                 && block.entries.iter().any(|run| run.0 == LedgerId::STATE)
         };
         for pack in head.packs_for(record) {
@@ -127,7 +127,7 @@ impl<B: Bucket> Archive<B> {
             return Ok(None);
         };
         let mut intact = Ranges::new();
-        for (&ledger, extent) in &record.ledgers {
+        for (ledger, extent) in record.ledgers.iter() {
             let ranges = intact.entry(ledger).or_default();
             for (original, place) in unless_damaged(self.originals(name, ledger).await)?.unwrap_or_default() {
                 let end = place.end.min(extent.entries);

@@ -34,7 +34,16 @@ impl<B: Bucket> Archive<B> {
         record: &ClosedGeneration,
         entries: Vec<Entry>,
     ) -> Result<()> {
-        let packs = vec![self.write_pack(name, Order::Ledgers, vec![entries]).await?];
+        self.write_head(name, record, vec![self.write_part(name, entries).await?]).await
+    }
+
+    /// Writes one of the packs for [`Self::write_head`].
+    pub async fn write_part(&self, name: Name, entries: Vec<Entry>) -> Result<Pack> {
+        self.write_pack(name, Order::Ledgers, vec![entries]).await
+    }
+
+    /// Makes a generation of these packs, unless the bucket has it. Fails if they lack any of the record's entries.
+    pub async fn write_head(&self, name: Name, record: &ClosedGeneration, packs: Vec<Pack>) -> Result<()> {
         let is_whole =
             self.seal(&Head { name, record: record.clone(), packs, originals: Vec::new() }).await?;
         is_whole.then_some(()).ok_or_else(|| Error::Damaged(names::head(name)))

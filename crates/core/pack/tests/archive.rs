@@ -246,7 +246,7 @@ fn a_second_upload_keeps_the_ledgers_that_have_been_trimmed_since_the_first() {
     upload(&bucket, 1);
     let (mislaid, bytes) = bucket.objects().pop_last().unwrap();
     let mut trimmed = Box::new(record(1));
-    trimmed.ledgers.remove(&LedgerId(1));
+    trimmed.ledgers.remove(&[LedgerId(1)]);
     let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
     let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), Order::Time, vec![rest]))
     else {
@@ -261,7 +261,7 @@ fn a_second_upload_keeps_the_ledgers_that_have_been_trimmed_since_the_first() {
 fn a_head_that_was_written_anew_is_not_taken_to_have_what_was_trimmed_by_then() {
     let bucket = MemoryBucket::default();
     let mut trimmed = Box::new(record(1));
-    trimmed.ledgers.remove(&LedgerId(1));
+    trimmed.ledgers.remove(&[LedgerId(1)]);
     let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
     let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), Order::Time, vec![rest]))
     else {

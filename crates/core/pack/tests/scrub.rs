@@ -91,7 +91,8 @@ fn merged(bucket: &Flickering) -> ClosedGeneration {
 
 fn step(bucket: &Flickering, record: &ClosedGeneration, earlier: Option<Progress>) -> Progress {
     let (open, records, round) = (GenerationId(5), vec![record.clone()], Duration::ZERO);
-    let step = Step { home: HOME, shard: SHARD, open, records, now: WallTime(1), round, earlier };
+    let (now, owned_ago) = (WallTime(10), Duration::from_millis(3));
+    let step = Step { home: HOME, shard: SHARD, open, records, now, owned_ago, round, earlier };
     let ArchiveReply::Scrubbed(progress) = ask(bucket, ArchiveRequest::Scrub(step.into())) else { panic!() };
     *progress
 }
@@ -105,6 +106,19 @@ fn a_volume_whose_head_is_missing_for_a_moment_is_not_passed_over() {
     assert_eq!((first.state.rounds.len(), first.state.damaged), (0, Some(record.id)));
     let last = (0..2).fold(first, |earlier, _| step(&bucket, &record, Some(earlier)));
     assert_eq!((last.state.rounds.len(), last.state.damaged), (1, None));
+    assert_eq!(last.state.read_since(WallTime(10)), Some(WallTime(7)), "its owner may be deposed since");
+}
+
+#[test]
+fn a_finding_that_a_deposed_owner_has_written_over_is_saved_again() {
+    let bucket = Flickering::default();
+    let record = merged(&bucket);
+    bucket.objects.objects().remove(&names::head(record.archive_name(SHARD).unwrap()));
+    let first = step(&bucket, &record, None);
+    bucket.objects.objects().retain(|name, _| !name.contains("/scrubs/"));
+    step(&bucket, &record, Some(first));
+    let saved = pack::scrub::state(&bucket, HOME, SHARD, GenerationId(5)).now_or_never().unwrap().unwrap();
+    assert_eq!(saved.damaged, Some(record.id));
 }
 
 #[test]
@@ -113,7 +127,7 @@ fn a_volume_that_has_been_given_up_holds_up_no_round() {
     let mut record = merged(&bucket);
     bucket.objects.objects().remove(&names::head(record.archive_name(SHARD).unwrap()));
     assert_eq!(step(&bucket, &record, None).state.damaged, Some(record.id));
-    let whole = |(&ledger, extent): (&LedgerId, &Extent)| (ledger, Vec::from_iter(Some(0..extent.entries)));
+    let whole = |(ledger, extent): (LedgerId, Extent)| (ledger, Vec::from_iter(Some(0..extent.entries)));
     record.lost = record.ledgers.iter().map(whole).collect();
     assert_eq!(step(&bucket, &record, None).state.rounds.len(), 1);
 }

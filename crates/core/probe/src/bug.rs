@@ -11,6 +11,48 @@ use strum::{Display, EnumIter, EnumProperty, EnumString};
 pub enum Bug {
     /// A storage node answers an append before the journal is synced.
     AckBeforeFsync,
+    /// A migration takes a silent server for one that has sent all of a topic.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationReadsUntilSilence,
+    /// A migration takes a silent server for one that has sent all that a subscription is owed.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationListsUntilSilence,
+    /// A migration counts entries towards a backlog although they have expired since they came.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationCountsExpiredEntries,
+    /// A migration sends its first copy together with others, so that nothing shows if only that one is refused.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationSendsFirstCopyWithOthers,
+    /// The way back of a migration does not check that the old source's last message is the one that was copied last.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationTrustsNote,
+    /// A migration counts chunks towards a backlog on Ledgerline, which is owed only each message's last.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationCountsEarlyChunks,
+    /// A copied message keeps the number that its schema had on the source.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationKeepsSchemaNumbers,
+    /// A migration resumes from the target's last message without checking those before it.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationTrustsLastCopy,
+    /// A migration looks for the target's end while a killed process's sends may still be stored.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationResumesBeforeClaiming,
+    /// A migration leaves a chunked message behind if its first chunk was before the start of the reading.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationSkipsHeadlessChunks,
+    /// A migration acks everything up to and including the first message that is owed.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationFloorTakesFirstOwed,
+    /// A migration finishes although the target would not deliver a message that is owed.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationIgnoresMissingMessage,
+    /// A migration leaves the acks inside batches behind.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationForgetsBatchAcks,
+    /// A migration takes Pulsar's receipt of an ack for proof that it is saved.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationTrustsAckReceipts,
     /// The flat path sends new entries while older ones are parked.
     #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
     FlatPathForgetsParked,
@@ -56,6 +98,27 @@ pub enum Bug {
     /// A group's subscription follows a commit that a later one has overtaken.
     #[strum(props(caught_by = "a_late_letter_does_not_move_a_hold_past_its_commit"))]
     LateFollowCounts,
+    /// Any leap of the generations is taken for a salvage, so a group keeps its offset in a deleted topic.
+    #[strum(props(caught_by = "a_deleted_topics_offset_is_void_in_every_later_era"))]
+    AnyEraKeepsOffset,
+    /// A deletion of records takes what a group has yet to read.
+    #[strum(props(caught_by = "a_deletion_of_records_stops_at_a_groups_offset"))]
+    DeletionPassesHolds,
+    /// A request for offsets is refused with a code after which librdkafka does not ask again.
+    #[strum(props(caught_by = "an_offset_is_not_told_while_its_topics_owner_cannot_vouch_for_it"))]
+    OffsetsRefusedByCode,
+    /// A group holds only the partitions in which it has committed.
+    #[strum(props(caught_by = "a_commit_holds_the_groups_other_partitions_whole"))]
+    QuietPartitionIsNotHeld,
+    /// A commit holds nothing in a partition that has never had a client.
+    #[strum(props(caught_by = "a_commit_holds_a_partition_that_has_never_been_used"))]
+    UnusedPartitionIsNotHeld,
+    /// A producer that its topic has forgotten is never told what makes Java's begin again.
+    #[strum(props(caught_by = "a_forgotten_producer_is_led_to_a_new_epoch"))]
+    UnknownProducerStaysUnknown,
+    /// A resend from before its producer's last five batches is taken to be out of order.
+    #[strum(props(caught_by = "a_resend_from_before_the_last_five_batches_counts_as_stored"))]
+    OldResendIsOutOfOrder,
     /// A batch of Kafka's that may have been appended is refused for good when its shard moves.
     #[strum(props(needs = "kafka"))]
     AppendedBatchIsRefused,
@@ -100,6 +163,17 @@ pub enum Bug {
     /// A feed shows a message under its topic's number for its schema.
     #[strum(props(needs = "schemas"))]
     FeedKeepsSchemaVersion,
+    /// A source believes that it needs no numbers for its schemas, although the catalogue was asked before its feed began.
+    #[strum(props(
+        caught_by = "an_admission_from_before_a_feed_does_not_say_that_its_source_needs_no_numbers"
+    ))]
+    FeedTrustsEarlierAdmission,
+    /// A source takes messages as soon as it has heard its feed's numbers for its schemas, and before it has saved them.
+    #[strum(props(caught_by = "a_takeover_recovers_no_message_without_its_feeds_numbers"))]
+    FeedUsesUnsavedNumbers,
+    /// While the catalogue does not answer, Kafka's clients are told that any name which is not known to have partitions has one.
+    #[strum(props(caught_by = "without_the_catalogue_only_its_owner_says_that_a_plain_topic_exists"))]
+    AnyNameIsAPlainTopic,
     /// A storage node answers a recovery's copy before the journal is synced.
     CopyAckedEarly,
     /// A new chunk is synced, but the directory that names it is not.
@@ -183,6 +257,9 @@ pub enum Bug {
     /// A repair stays with the target that was first drawn, however slow that is.
     #[strum(props(caught_by = "a_repair_that_waits_for_its_slowest_target_is_caught"))]
     NoStealing,
+    /// Lanes keep to the few nodes that they share, however their load rises.
+    #[strum(props(caught_by = "lanes_that_keep_to_too_few_nodes_are_caught"))]
+    SharingIgnoresLoad,
     /// Recovery ends a ledger although as many seats admit losses as an entry had copies.
     TwoLossesOk,
     /// The balancer evens out the number of shards, whatever their traffic.
@@ -191,6 +268,9 @@ pub enum Bug {
     /// The balancer goes by the messages that a lane has carried, even if its work waits.
     #[strum(props(caught_by = "a_balancer_that_feeds_a_starved_broker_is_caught"))]
     FeedTheStarved,
+    /// The balancer takes a dead broker, whose shards have all been taken over, for one that has just joined.
+    #[strum(props(caught_by = "no_move_is_planned_to_a_dead_broker_while_its_lease_lasts"))]
+    PlanForTheDead,
     /// The balancer takes a shard that has just moved for an idle one.
     #[strum(props(caught_by = "a_balancer_that_misjudges_a_loaded_cluster_is_caught"))]
     ForgetMovedLoad,
@@ -274,6 +354,15 @@ pub enum Bug {
     /// A machine is sick when it is slow, although its peers are as slow.
     #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
     JudgeWithoutPeers,
+    /// A lane leaves a storage node that has been late for half a second, however often others are and recover.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    FleeBriefSlowness,
+    /// A lane asks a further shard to roll to an underused node, although an earlier one has yet to.
+    #[strum(props(caught_by = "shards_do_not_swing_between_two_nodes"))]
+    SpreadAllAtOnce,
+    /// While any storage node is silent, a lane pings them all, however many there are.
+    #[strum(props(caught_by = "a_lane_that_calls_every_node_is_caught"))]
+    CallEveryNode,
     /// A disk that was slow, and has been left idle, is never measured again.
     #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
     NeverProbeDisk,
@@ -363,6 +452,9 @@ pub enum Bug {
     /// A change of the catalogue is reported as done once one storage node has saved it.
     #[strum(props(caught_by = "a_change_is_saved_once_two_disks_in_two_racks_have_it"))]
     OneCopyOfCatalogue,
+    /// A cluster that has forgotten all of its members but one takes that one's copy of the catalogue for enough.
+    #[strum(props(caught_by = "the_last_member_saves_nothing_alone"))]
+    LastKeeperSavesAlone,
     /// A broker admits a client's schema before its own copy of the schemas has that version.
     #[strum(props(needs = "schemas"))]
     AdmitBeforeMirrored,
@@ -437,9 +529,18 @@ pub enum Bug {
     /// A gather looks for a ledger's entries in a volume where another ledger's are.
     #[strum(props(caught_by = "a_feed_in_a_volume_is_given_the_entries_that_it_names"))]
     SectionOfAnotherLedger,
+    /// A feed's subscription keeps its turn at the bucket for good.
+    #[strum(props(caught_by = "a_feed_that_falls_idle_gives_up_its_turn"))]
+    IdleFeedKeepsItsTurn,
     /// A scrub that has read the first generations of a volume passes over the rest.
     #[strum(props(needs = "bucket"))]
     ScrubSkipsWhatWasMerged,
+    /// An owner begins a round of the scrub without having shown that it has no successor.
+    #[strum(props(needs = "bucket"))]
+    DeposedOwnerScrubs,
+    /// A round of the scrub leaves out a generation that has been read back, and has yet to leave the disks.
+    #[strum(props(needs = "bucket"))]
+    ScrubOmitsWhatIsLeaving,
     /// A round of the scrub vouches for a restore point from before its end, some of which it may not have read.
     #[strum(props(caught_by = "a_restore_says_what_was_read_now_and_what_the_scrub_vouches_for"))]
     ScrubVouchesForThePast,
@@ -454,6 +555,30 @@ pub enum Bug {
     CopyWithinRack,
     /// Repair leaves a generation that has all its copies in too few racks.
     NoRespread,
+    /// A broker that is away leaves a failed owner's shards to those at home, although none of them is left.
+    #[strum(props(caught_by = "any_region_takes_over_from_home_and_gives_the_shards_back"))]
+    WaitForHome,
+    /// The balancer counts the brokers that are away like those at home.
+    #[strum(props(caught_by = "any_region_takes_over_from_home_and_gives_the_shards_back"))]
+    NoHomecoming,
+    /// A broker whose own region has no storage node left is taken for slow.
+    #[strum(props(caught_by = "any_region_takes_over_from_home_and_gives_the_shards_back"))]
+    DistanceIsSlowness,
+    /// An entry counts as far once it has been sent to the far rack.
+    #[strum(props(caught_by = "a_far_point_is_whole_without_the_other_racks"))]
+    FarWhenSent,
+    /// A generation counts as far although its seat there was left out.
+    #[strum(props(caught_by = "a_generation_is_far_only_if_its_owner_has_sent_all_of_it_there"))]
+    FarIgnoresHole,
+    /// A new owner takes its predecessor's generations for far.
+    #[strum(props(caught_by = "a_generation_is_far_only_if_its_owner_has_sent_all_of_it_there"))]
+    FarTrustsPredecessor,
+    /// A node of the far rack renews a mandate that has run out.
+    #[strum(props(caught_by = "a_site_never_serves_beside_the_one_that_has_taken_its_place"))]
+    FarWordRevivesMandate,
+    /// A promotion does not wait for the mandates that the bucket has given.
+    #[strum(props(caught_by = "a_site_never_serves_beside_the_one_that_has_taken_its_place"))]
+    PromoteWithoutWaiting,
     /// A coordinator gives out a transaction's number before its block is confirmed.
     #[strum(props(needs = "transactions"))]
     BeginInUnconfirmedBlock,
@@ -463,6 +588,9 @@ pub enum Bug {
     /// A coordinator says that it does not know a transaction, without making sure that it has not been deposed.
     #[strum(props(caught_by = "a_coordinator_that_can_confirm_nothing_refuses_nothing"))]
     RefuseWithoutBarrier,
+    /// A coordinator keeps its idle blocks of numbers although their subject has no room left for a transaction.
+    #[strum(props(caught_by = "idle_blocks_of_numbers_leave_room_for_the_next_transaction"))]
+    IdleBlocksKeepMemory,
     /// A coordinator may forget a commit that a participant has yet to save.
     #[strum(props(needs = "transactions"))]
     ForgetUnsettledCommit,
@@ -571,6 +699,12 @@ pub enum Bug {
     /// A device's subscription begins when it first listens, and not where it took the retained messages.
     #[strum(props(needs = "devices"))]
     CursorAfterRetained,
+    /// A connection that moves to another lane takes the messages that wait in it for stored.
+    #[strum(props(needs = "devices"))]
+    MoveSettlesQueue,
+    /// While a snapshot copies a home, it leaves out the changes to the sessions that it has copied.
+    #[strum(props(needs = "devices", caught_by = "sessions_that_change_during_a_snapshot_are_all_saved"))]
+    SnapshotMissesSessionChange,
     /// A pass takes the key of a batch's first message for that of all.
     #[strum(props(needs = "compaction"))]
     BatchHasOneKey,

@@ -33,7 +33,7 @@ pub fn read_ack(fields: &[u8]) -> Option<Ack> {
         match field.ok()? {
             (1, Number(id)) => ack.consumer_id = id,
             (2, Number(kind)) => ack.ack_type = kind as i32,
-            (3, Bytes(id)) => ack.ids.push(read_id(id)?),
+            (3, Bytes(id)) => read_id(id, ack.ids.push_mut(AckId::new(0, 0)))?,
             (8, Number(id)) => ack.request_id = Some(id),
             _ => return None,
         }
@@ -41,8 +41,8 @@ pub fn read_ack(fields: &[u8]) -> Option<Ack> {
     Some(ack)
 }
 
-fn read_id(fields: &[u8]) -> Option<AckId> {
-    let mut id = AckId::new(0, 0);
+/// It fills the id in where it lies, since a copy would have to wait for the narrow stores just before it.
+fn read_id(fields: &[u8], id: &mut AckId) -> Option<()> {
     for field in Fields::new(fields) {
         match field.ok()? {
             (1, Number(ledger)) => id.ledger = ledger.cast_signed(),
@@ -54,7 +54,7 @@ fn read_id(fields: &[u8]) -> Option<AckId> {
             _ => return None,
         }
     }
-    Some(id)
+    Some(())
 }
 
 #[cfg(test)]

@@ -15,6 +15,8 @@ use crate::expected::Expected;
 /// A client is asked for a fresh token from this long before its own expires, and again at this interval.
 const RENEW_AHEAD_MILLIS: u64 = 60_000;
 const ASK_EVERY_MILLIS: u64 = 2_000;
+/// A connection whose key has been retired has this long to bring a token of another.
+const LAST_CALL_MILLIS: u64 = 3_000;
 /// What stock clients take as the request to fetch their token anew.
 const REFRESH: &[u8] = b"PulsarAuthRefresh";
 
@@ -43,6 +45,8 @@ pub struct Authorisation {
     pass: Pass,
     can_renew: bool,
     asked_at: WallTime,
+    /// Its key has been retired, and it was asked for another token at `asked_at`. It may attach nothing more meanwhile.
+    has_last_call: bool,
 }
 
 fn token_of(first: &Command) -> &[u8] {
@@ -65,7 +69,7 @@ impl Authorisation {
         let Command::Connect(connect) = first else { return Err(TokenError::Missing) };
         let pass = keys.verify_again(token_of(first), examined, now)?;
         let can_renew = connect.feature_flags.as_ref().is_some_and(|flags| flags.auth_refresh);
-        Ok(Self { pass, can_renew, asked_at: now })
+        Ok(Self { pass, can_renew, asked_at: now, has_last_call: false })
     }
 
     /// Whose token the connection has shown. It never changes.
@@ -84,7 +88,7 @@ impl Authorisation {
                 Judgement::Refuse(TokenError::Replaced)
             }
             Ok(pass) => {
-                self.pass = pass;
+                (self.pass, self.has_last_call) = (pass, false);
                 Judgement::Done
             }
             Err(error) if error.may_pass() => Judgement::Postpone(error),
@@ -99,18 +103,37 @@ impl Authorisation {
 
     /// Takes up the rights that have been granted since the last review.
     pub fn update(&mut self, keys: &TokenKeys, now: WallTime) -> Result<(), TokenError> {
-        keys.recheck(&mut self.pass, now)
+        keys.recheck(&mut self.pass, now).map(|()| self.has_last_call = false)
     }
 
     /// Call it every second or so. A connection ends with its token, unless it brings a new one.
     pub fn review(&mut self, keys: &TokenKeys, now: WallTime) -> Judgement {
-        if let Err(error) = self.update(keys, now) {
-            return Judgement::Refuse(error);
+        match self.update(keys, now) {
+            // The client may long have had a token of the new key, since it shows one only when it is asked.
+            Err(TokenError::Forged) if self.can_renew && now < self.pass.expires => {
+                return self.call_last(now);
+            }
+            Err(error) => return Judgement::Refuse(error),
+            Ok(()) => {}
         }
         let expires_soon = self.pass.expires.0 - now.0 <= RENEW_AHEAD_MILLIS;
         if !(self.can_renew && expires_soon && self.asked_at.0.abs_diff(now.0) >= ASK_EVERY_MILLIS) {
             return Judgement::Done;
         }
+        self.ask(now)
+    }
+
+    fn call_last(&mut self, now: WallTime) -> Judgement {
+        if !std::mem::replace(&mut self.has_last_call, true) {
+            self.ask(now)
+        } else if self.asked_at.0.abs_diff(now.0) < LAST_CALL_MILLIS {
+            Judgement::Done
+        } else {
+            Judgement::Refuse(TokenError::Forged)
+        }
+    }
+
+    fn ask(&mut self, now: WallTime) -> Judgement {
         self.asked_at = now;
         let challenge = Some(AuthData { method: "token".into(), data: Bytes::from_static(REFRESH) });
         Judgement::Ask(AuthChallenge { challenge, ..AuthChallenge::default() }.into())
@@ -202,6 +225,9 @@ impl Authorisation {
             | Command::CoordinatorConnected(_)
             | Command::WatchedTopicsChange(_) => return None,
         };
+        if self.has_last_call {
+            return Some(Judgement::Refuse(TokenError::Forged));
+        }
         lack.map(|lack| {
             Judgement::Forbid(expected.failure(request_id, ServerError::Authorization, lack.clone()), lack)
         })

@@ -51,6 +51,16 @@ pub enum Parsed {
 }
 
 impl Parsed {
+    /// Whether a client that has come through a shut door may ask this. One that has no attachment can make no request that works.
+    #[inline(always)]
+    pub fn passes_shut_door(&self) -> bool {
+        match self {
+            Self::Request(..) | Self::Pong | Self::Answered(_) => true,
+            Self::Question(_, question) => matches!(**question, Question::Schema { .. }),
+            _ => false,
+        }
+    }
+
     /// Notes in a request that brings a schema how far the token's right goes, since a feed's sources share their schemas.
     pub fn confine(&mut self, authorisation: &Authorisation) {
         match self {

@@ -130,6 +130,9 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
             }
         }
         let mut parsed = parse(client, frame);
+        if !parsed.passes_shut_door() && out.lane.turns_away(client) {
+            return;
+        }
         if let Parsed::Request(_, Request::Send(_, body)) = &mut parsed
             && let Some(refusal) = body.as_ref().ok().and_then(|body| refuse_size(body, session.size_max))
         {
@@ -286,20 +289,21 @@ impl Pulsar {
         }
         if let Some(Mark { door, origin }) = mark {
             out.lane.client_came_through(client, door, origin.address);
+            out.lane.client_announced(client, origin.announced);
         }
         let connect = &*connect;
         session.is_connected = true;
         session.is_relay = connect.client_version.starts_with(HTTP_RELAY);
         // A backlog may hold larger messages than this broker takes, and its consumers must be able to read them.
         let outgrown = out.lane.outgrown_size().map(|size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
-        let (size_max, habits) =
-            quirks::size_and_habits_of(connect, outgrown.unwrap_or(self.message_bytes_max));
+        let (size_max, client_quirks) =
+            quirks::size_and_quirks_of(connect, outgrown.unwrap_or(self.message_bytes_max));
         session.size_max = size_max;
         session.quirks = Quirks::of(connect);
         if session.quirks.as_ref().is_some_and(|quirks| quirks.needs_rounds()) {
             self.quirk_rounds.add(client);
         }
-        out.lane.client_identified(client, &connect.client_version, habits, session.subject());
+        out.lane.client_identified(client, &connect.client_version, client_quirks, session.subject());
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),

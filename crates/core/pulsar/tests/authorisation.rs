@@ -70,7 +70,11 @@ fn a_connection_ends_with_its_token_or_its_key_unless_it_renews() {
     let (keys, nearly) = (issuer.keys(), WallTime(EXPIRY.0 - 1000));
     let closes = |judgement| matches!(judgement, Judgement::Refuse(_));
     assert!(closes(issuer.visit("a/b=produce").review(&keys, EXPIRY)));
-    assert!(closes(issuer.visit("a/b=produce").review(&TokenKeys::default(), NOW)));
+    let mut silent = issuer.visit("a/b=produce");
+    assert!(matches!(silent.review(&TokenKeys::default(), NOW), Judgement::Ask(_)));
+    assert_eq!(silent.review(&TokenKeys::default(), WallTime(NOW.0 + 2999)), Judgement::Done);
+    assert!(closes(silent.review(&TokenKeys::default(), WallTime(NOW.0 + 3000))));
+    assert!(closes(issuer.visit("a/b=produce").review(&TokenKeys::default(), EXPIRY)));
 
     let mut visit = issuer.visit("a/b=produce");
     assert_eq!(visit.review(&keys, NOW), Judgement::Done);
@@ -79,6 +83,20 @@ fn a_connection_ends_with_its_token_or_its_key_unless_it_renews() {
     assert_eq!(visit.judge(&renewal(issuer.token("a/b=produce", later)), &keys, nearly), Judgement::Done);
     assert_eq!(visit.review(&keys, EXPIRY), Judgement::Done);
     assert!(closes(visit.judge(&renewal(issuer.token("a/b=consume", later)), &keys, EXPIRY)));
+}
+
+#[test]
+fn a_connection_outlives_its_key_only_with_a_token_of_another_and_attaches_nothing_before() {
+    let (old, new) = (Issuer::new(), Issuer::new());
+    let attach: Command = Producer { topic: "a/b/t".into(), ..Default::default() }.into();
+    let mut visit = old.visit("a/b=produce");
+    assert!(matches!(visit.review(&new.keys(), NOW), Judgement::Ask(Command::AuthChallenge(_))));
+    let mut judge = |command: &Command| visit.judge(command, &new.keys(), NOW);
+    assert!(matches!(judge(&attach), Judgement::Refuse(_)));
+    assert!(matches!(judge(&renewal(old.token("a/b=produce", EXPIRY))), Judgement::Refuse(_)));
+    assert_eq!(judge(&renewal(new.token("a/b=produce", EXPIRY))), Judgement::Done);
+    assert_eq!(judge(&attach), Judgement::Allow);
+    assert_eq!(visit.review(&new.keys(), WallTime(NOW.0 + 60_000)), Judgement::Done);
 }
 
 #[test]

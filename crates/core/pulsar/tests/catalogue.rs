@@ -19,6 +19,7 @@ struct Port {
     sent: Vec<Command>,
     questions: Vec<(MetaId, Question)>,
     is_congested: bool,
+    is_closed: bool,
 }
 
 impl Clients for Port {
@@ -30,7 +31,9 @@ impl Clients for Port {
         self.is_congested
     }
 
-    fn close(&mut self, _: ClientId) {}
+    fn close(&mut self, _: ClientId) {
+        self.is_closed = true;
+    }
 }
 
 impl Peers for Port {
@@ -260,4 +263,31 @@ fn a_client_that_asks_other_brokers_for_a_schema_is_not_kept_waiting() {
     rig.ask_for_schema();
     assert_eq!([false, false].map(|knows| rig.reply_about_schema(knows)), ["store", "mirror"]);
     assert_eq!(rig.has_schema(), Some(false));
+}
+
+/// The client has come through this broker's door since that was shut, and has asked for a schema and then for partitions.
+fn behind_a_shut_door() -> Rig {
+    let mut rig = Rig::new();
+    rig.hear(Change::Following(false));
+    rig.feed(Input::Cluster(lane::Input::DoorShut(true)));
+    rig.server.lane.client_came_through(CLIENT, Incarnation(1), [1; 16]);
+    rig.ask_for_schema();
+    rig.send(PartitionedMetadata { topic: "t".into(), ..Default::default() });
+    assert!(!rig.port.is_closed);
+    rig
+}
+
+#[test]
+fn a_shut_door_gives_a_schema_and_nothing_else_before_it_hangs_up() {
+    let mut rig = behind_a_shut_door();
+    assert_eq!(rig.reply_about_schema(true), "mirror");
+    assert_eq!((rig.has_schema(), rig.port.sent.len(), rig.port.is_closed), (Some(true), 1, true));
+}
+
+#[test]
+fn a_shut_door_holds_no_client_for_a_schema_that_its_broker_lacks() {
+    let mut rig = behind_a_shut_door();
+    rig.reply_about_schema(false);
+    (0..20).for_each(|_| rig.tick());
+    assert_eq!((rig.port.sent.len(), rig.port.is_closed), (0, true));
 }

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
+use ledger::protocol::{Class, Fence, Read, ReadResult, Reply, Scan};
 
 use crate::error::fitted;
 use crate::journal::{Commit, Preparation, SegmentId};
@@ -62,6 +62,7 @@ pub(crate) enum Work {
     Fence { to: ConnectionId, fence: Fence, watermark: Key, tail: Tail },
     Read { to: ConnectionId, class: Class, reads: Vec<Read> },
     Gather { to: ConnectionId, class: Class, harvest: Harvest },
+    Scan { to: ConnectionId, scan: Scan },
     Maintenance { id: MaintenanceId, task: Maintenance, buffered: Buffered },
 }
 
@@ -107,6 +108,7 @@ impl Job {
             Work::Read { .. } | Work::Gather { .. } | Work::Fence { .. } | Work::SaveWatermarks(_) => {
                 Queue::Prompt
             }
+            Work::Scan { .. } => Queue::Backlog,
             Work::Maintenance { .. } => Queue::Maintenance,
         }
     }
@@ -141,6 +143,9 @@ impl Job {
             Work::Gather { to, class, mut harvest } => {
                 archive.complete_harvest(disk, &mut harvest, access_for(class))?;
                 answer(Output::Reply(to, Reply::Read(vec![harvest.into_result()])))
+            }
+            Work::Scan { to, scan } => {
+                answer(Output::Reply(to, Reply::Scanned(archive.scan(disk, scan, Access::Background)?)))
             }
             Work::Maintenance { id, task, buffered } => {
                 answer(Output::Maintenance(id, task.run(buffered, archive, disk)?))

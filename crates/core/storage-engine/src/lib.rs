@@ -20,6 +20,7 @@ pub mod identity;
 mod job;
 mod journal;
 pub mod limits_seen;
+mod loads;
 mod maintenance;
 pub mod mark;
 mod memory;

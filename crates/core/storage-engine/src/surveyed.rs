@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use ledger::protocol::{Class, Hello, Read, ReadId, Reply, Request, Span, VERSION};
 use ledger::rebuild::{Finding, Holding, Overview, Survey};
-use ledger::{Key, LedgerId, Time};
+use ledger::{Key, LedgerId, Payload, Time};
 use smol_str::SmolStr;
 
 use crate::catalogue_file;
@@ -65,6 +65,7 @@ impl Surveyed {
         Ok(match survey {
             Survey::Overview => Finding::Overview(self.overview.clone().into()),
             Survey::Rack => Finding::Rack(self.rack.clone()),
+            Survey::Entries(gather) => Finding::Entries(self.read(disk, Request::Gather(vec![gather]))?),
             Survey::Catalogue => Finding::Catalogue(catalogue_file::read(disk)?.1),
             Survey::Generations(keys) => {
                 Finding::Holdings(keys.into_iter().map(|key| self.holding(disk, key)).collect::<Result<_>>()?)
@@ -86,12 +87,7 @@ impl Surveyed {
                     bytes_max: 1 << 20,
                 };
                 let read = Read { id: ReadId(0), shard: key.shard, tenure: key.tenure, span };
-                self.node.handle(NOW, SURVEYOR, Request::Read(vec![read]));
-                let payloads = loop {
-                    if let Output::Reply(_, Reply::Read(mut results)) = self.next_output(disk)? {
-                        break results.remove(0).payloads;
-                    }
-                };
+                let payloads = self.read(disk, Request::Read(vec![read]))?;
                 admits_loss |= payloads.is_empty();
                 let passed = payloads.len().max(1) as u64;
                 contents.extend(entries.clone().zip(payloads.into_iter().map(|payload| payload.bytes)));
@@ -99,6 +95,15 @@ impl Surveyed {
             }
         }
         Ok(Holding { entries: inventory.ledgers, contents, admits_loss })
+    }
+
+    fn read(&mut self, disk: &dyn Disk, request: Request) -> Result<Vec<Payload>> {
+        self.node.handle(NOW, SURVEYOR, request);
+        loop {
+            if let Output::Reply(_, Reply::Read(mut results)) = self.next_output(disk)? {
+                return Ok(results.remove(0).payloads);
+            }
+        }
     }
 
     fn run(&mut self, disk: &dyn Disk, task: Maintenance) -> Result<MaintenanceResult> {

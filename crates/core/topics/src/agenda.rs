@@ -47,6 +47,12 @@ impl Agenda {
         self.awake.add(ledger);
     }
 
+    /// The topics that are awake, in the order in which they will be served.
+    #[inline]
+    pub fn awake(&self) -> &[LedgerId] {
+        self.awake.as_slice()
+    }
+
     #[inline]
     pub fn is_any_awake(&self) -> bool {
         !self.awake.as_slice().is_empty()

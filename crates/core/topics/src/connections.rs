@@ -13,7 +13,7 @@ use siphasher::sip::SipHasher13;
 use smol_str::{SmolStr, ToSmolStr};
 
 use crate::api::admin::ConnectionReport;
-use crate::api::{Address, Attach, ClientId, ConsumerOptions, Events, Habits, PingNumber};
+use crate::api::{Address, Attach, ClientId, ClientQuirks, ConsumerOptions, Events, PingNumber};
 use crate::quirks::{
     AbsentProducers, Client, ConsumerQuirks, LostProducers, Patience, SendDigest, WarningLookups,
 };
@@ -39,6 +39,8 @@ struct Connection {
     probed_at: Option<Time>,
     /// That ping. The answers to earlier ones may have lain unread since before the client died.
     probe: PingNumber,
+    /// What [`Connections::probes_answered`] became when it last answered such a ping.
+    last_answer: u64,
     lost_producers: LostProducers,
     absent_producers: AbsentProducers,
     lookups: WarningLookups,
@@ -55,6 +57,7 @@ struct Peer {
 pub struct Connections {
     by_client: FxHashMap<ClientId, Connection>,
     last_serial: u64,
+    probes_answered: u64,
     /// Those that have a muted producer. There is seldom any, so that a receipt need not look its connection up.
     muting: Vec<ClientId>,
     /// Stands for the client of a connection that has closed.
@@ -67,6 +70,7 @@ impl Connections {
         Self {
             by_client: FxHashMap::default(),
             last_serial: random,
+            probes_answered: 0,
             muting: Vec::new(),
             unknown: Client::default(),
         }
@@ -82,6 +86,12 @@ impl Connections {
         // A gateway hides who its clients are, and one of them may come back through another. So all count as one host.
         const BEHIND_GATEWAYS: [u8; 16] = [0xff; 16];
         self.locate(client, Peer { address, is_gateway: true }, BEHIND_GATEWAYS);
+    }
+
+    /// A proxy has given this address for the client. Its host stays the proxy, since it may come back through one that
+    /// names nobody, and must then be recognised.
+    pub fn on_announced(&mut self, client: ClientId, address: [u8; 16]) {
+        self.by_client.entry(client).or_default().peer = Some(Peer { address, is_gateway: false });
     }
 
     fn locate(&mut self, client: ClientId, peer: Peer, host: [u8; 16]) {
@@ -100,10 +110,10 @@ impl Connections {
     }
 
     /// The client has said what it is.
-    pub fn on_connected(&mut self, client: ClientId, version: &str, habits: Habits) {
+    pub fn on_connected(&mut self, client: ClientId, version: &str, client_quirks: ClientQuirks) {
         let connection = self.by_client.entry(client).or_default();
         connection.version = version.chars().take(VERSION_CHARS_MAX).collect();
-        connection.client.set_habits(habits);
+        connection.client.set_client_quirks(client_quirks);
         self.last_serial = self.last_serial.wrapping_add(1);
         connection.client.serial = self.last_serial;
     }
@@ -114,7 +124,10 @@ impl Connections {
         let connection = self.by_client.get_mut(&client)?;
         connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
         connection.commands_before_pong = commands;
-        connection.probed_at.take_if(|_| connection.pings_answered >= connection.probe);
+        if connection.probed_at.take_if(|_| connection.pings_answered >= connection.probe).is_some() {
+            self.probes_answered += 1;
+            connection.last_answer = self.probes_answered;
+        }
         connection.paused.remove(&connection.pings_answered)
     }
 
@@ -170,6 +183,15 @@ impl Connections {
 
     pub(crate) fn commands_before_pong(&self, client: ClientId) -> u64 {
         self.by_client.get(&client).map_or(0, |connection| connection.commands_before_pong)
+    }
+
+    /// How many probes the lane's clients have answered. It marks a moment for [`Self::has_answered_since`].
+    pub(crate) fn probes_answered(&self) -> u64 {
+        self.probes_answered
+    }
+
+    pub(crate) fn has_answered_since(&self, client: ClientId, probes_answered: u64) -> bool {
+        self.by_client.get(&client).is_some_and(|connection| connection.last_answer > probes_answered)
     }
 
     pub(crate) fn probed_at(&self, client: ClientId) -> Option<Time> {

@@ -6,7 +6,7 @@ pub use ledger::prefetch::*;
 /// memory only once for each pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
-    /// A shard's own fields, and a request's attachment.
+    /// A shard's own fields.
     Shard,
     /// The shard's queues and lists, which say what topics are next.
     Lists,
@@ -14,11 +14,14 @@ pub enum Pass {
     Topic,
     /// Its subscriptions, and the way to its producers' names.
     Parties,
-    /// What those point to.
+    /// What those point to, and the names.
     Details,
+    /// What the names point to.
+    Leaves,
 }
 
 impl Pass {
     /// In their order.
-    pub const ALL: [Self; 5] = [Self::Shard, Self::Lists, Self::Topic, Self::Parties, Self::Details];
+    pub const ALL: [Self; 6] =
+        [Self::Shard, Self::Lists, Self::Topic, Self::Parties, Self::Details, Self::Leaves];
 }

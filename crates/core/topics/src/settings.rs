@@ -12,8 +12,13 @@ pub const CLIENT_POLL: Duration = Duration::from_millis(20);
 pub const MEMORY_POLL: Duration = Duration::from_millis(500);
 /// The wall clock may jump, so a message with a long delay is looked at again this often.
 pub const CLOCK_POLL: Duration = Duration::from_secs(10);
-/// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
+/// What a stalled consumer has not taken from the tail cache is dropped after once or twice this time.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// So many sweeps in a row pass over a topic whose slowest subscription goes on, while half of the tail cache is free.
+pub const SWEEPS_SPARED_MAX: u8 = 14;
+/// So many do if only its quicker subscriptions go on. What is older is a backlog, and must pass through the background
+/// window, which paces only reads from storage.
+pub const SWEEPS_SPARED_FOR_STALLED: u8 = 1;
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long after a takeover the last owner's clients are awaited. Stock clients take up to 90 s to find that a broker is silent.
@@ -36,6 +41,7 @@ pub struct TopicTuning {
     /// What a lane keeps for consumers that are a little behind. Beyond it they read from storage.
     pub tail_cache_bytes: usize,
     /// What a lane's reads may hold, fetched or on the way. Beyond it they wait. Backlogs get half.
+    /// The cache of what has been fetched from the bucket is as large again.
     pub read_budget_bytes: usize,
     /// The size of one read.
     pub read_bytes: u32,

@@ -12,7 +12,7 @@ use crate::log::Action;
 use crate::operations::devices::DeviceStore;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
-use crate::operations::prefetch::{self, Errand};
+use crate::operations::prefetch::{self, ENTRIES_PREFETCHED, Errand};
 use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
@@ -62,7 +62,21 @@ impl Topics {
         prefetch::prefetch(&self.shard, pass, errand, shared, events);
     }
 
-    /// Takes what the shard's log reports.
+    /// Takes all that the shard's log has reported. The lane has prefetched only for the first few entries.
+    pub fn on_log_events(&mut self, events: &mut Vec<LogEvent>, cx: &mut Context<impl Log, impl Events>) {
+        let mut rest = events.drain(..);
+        let mut is_prefetched = true;
+        while rest.len() > 0 {
+            let next = &rest.as_slice()[..rest.len().min(ENTRIES_PREFETCHED)];
+            if !std::mem::take(&mut is_prefetched) {
+                prefetch::for_confirmations(&self.shard, next, cx.shared, cx.events);
+            }
+            rest.by_ref().take(ENTRIES_PREFETCHED).for_each(|event| self.on_log(event, cx));
+        }
+    }
+
+    /// Takes one thing that the shard's log reports.
+    #[inline]
     pub fn on_log(&mut self, event: LogEvent, cx: &mut Context<impl Log, impl Events>) {
         let shard = &mut self.shard;
         match event {
@@ -102,7 +116,7 @@ impl Topics {
             paged_requests::resume(shard, cx);
         }
         if shard.agenda.take_due_retry(cx.now.time) {
-            attach::retry_standbys(shard, cx);
+            attach::retry_standbys(shard, |_| true, cx);
         }
         if shard.participant.as_ref().is_some_and(|participant| participant.tick_at <= cx.now.time) {
             letters::tick(shard, cx);
@@ -417,6 +431,11 @@ impl Topics {
         alike
             .filter(|topic| topic.name.is_salvaged(shared.shards) && topic.held_for.is_none())
             .map(|topic| &topic.name)
+    }
+
+    /// What to note in an attach when the catalogue is asked about it. See [`WaitingAttach::note_question`].
+    pub fn feeds_made(&self) -> u32 {
+        self.shard.table.feeds_made()
     }
 
     /// Whether the topic has turned a message away, for want of its feed's numbers for its schemas.

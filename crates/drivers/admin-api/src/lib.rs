@@ -24,6 +24,7 @@ mod owners;
 mod path;
 mod peek;
 mod policies;
+mod positions;
 mod publishing;
 mod quota;
 mod relay;
@@ -38,6 +39,7 @@ mod surroundings;
 mod time;
 mod topics;
 mod transactions;
+mod truncation;
 
 use std::sync::Arc;
 
@@ -69,9 +71,11 @@ fn routes() -> Routes {
         subscriptions::routes(),
         owners::routes(),
         peek::routes(),
+        positions::routes(),
         decoded::routes(),
         schemas::routes(),
         transactions::routes(),
+        truncation::routes(),
         publishing::routes(),
     ];
     parts.into_iter().fold(Routes::new(), Routes::merge)

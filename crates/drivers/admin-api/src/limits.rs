@@ -18,6 +18,20 @@ pub fn routes() -> Routes {
     Routes::new()
         .route("/admin/v2/operator/{tenant}/{namespace}/limits", get(show).post(change))
         .route("/admin/v2/operator/{tenant}/{namespace}/confirmation", post(confirm))
+        .route("/admin/v2/operator/{tenant}/{namespace}/topicsWithLimits", get(topics_with_limits))
+}
+
+/// Those that have a record of their own, without the namespace. It spares a migration a dozen questions about each of the others.
+async fn topics_with_limits(api: Api, names: Names) -> Result<Json<Vec<String>>, Failure> {
+    let prefix = key::retention(&format!("{}/", names.namespace()));
+    Ok(Json(
+        api.store
+            .list(prefix.clone())
+            .await?
+            .iter()
+            .map(|item| item.key[prefix.len()..].to_owned())
+            .collect(),
+    ))
 }
 
 /// A new value for one of a namespace's limits. `None` removes it.

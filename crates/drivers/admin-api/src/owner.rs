@@ -36,7 +36,13 @@ impl Api {
         self.settle(topic, verb, None).await
     }
 
-    /// The same, if need be after a `first` attempt that was made with others.
+    /// Fails while some broker may be of a build that does not know the verbs of level 2.
+    pub async fn require_finalized(&self) -> Result<(), Failure> {
+        let level = metadata::in_force::level(&self.store).await.map_err(Failure::unavailable)?;
+        level.require(ledger::Level::TWO).map_err(Failure::refused)
+    }
+
+    /// The same as [`Self::ask`], if need be after a `first` attempt that was made with others.
     pub(crate) async fn settle(
         &self,
         topic: &TopicName,
@@ -53,6 +59,10 @@ impl Api {
                 match outcome {
                     Outcome::At(_) if verb == Verb::Locate => return outcome,
                     Outcome::At(_) | Outcome::NotNow => sleep(RETRY).await,
+                    // A feed has a partition in every shard, and among thousands some owner is often changing.
+                    Outcome::Interrupted if matches!(verb.bare(), Verb::Mark | Verb::BeginFeed) => {
+                        sleep(RETRY).await
+                    }
                     // They mostly return at once. No other verb may wait for them, since its deletion keeps them out.
                     Outcome::ClientsAwaited
                         if matches!(verb, Verb::CheckUnused(_)) && Instant::now() < clients_due =>
@@ -72,6 +82,7 @@ impl Api {
                     | Outcome::Changed
                     | Outcome::ClientsAwaited
                     | Outcome::Transactions(_)
+                    | Outcome::Bytes(_)
                     | Outcome::Interrupted => return outcome,
                 }
             }

@@ -84,6 +84,7 @@ pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Bo
         | Outcome::Refused(_)
         | Outcome::NotNow
         | Outcome::Transactions(_)
+        | Outcome::Bytes(_)
         | Outcome::Interrupted => Err(Failure::missing(format!("{} has no such message", names.topic))),
     }
 }

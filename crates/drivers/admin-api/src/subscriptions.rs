@@ -33,6 +33,7 @@ pub fn routes() -> Routes {
         .route(&at("/properties"), get(properties).put(set_properties))
         .route(&at("/skip_all"), post(skip_all))
         .route(&at("/skip/{count}"), post(skip))
+        .route(&at("/expireMessages"), post(expire_through))
         .route(&at("/expireMessages/{seconds}"), post(expire))
         .route(&format!("{TOPIC}/all_subscription/expireMessages/{{seconds}}"), post(expire_all))
         .route(&at("/resetcursor"), post(seek_id))
@@ -203,6 +204,14 @@ async fn skip(api: Api, names: Names) -> Done {
 
 async fn expire(api: Api, names: Names) -> Done {
     apply(&api, &names, Verb::Expire { name: names.get("subscription")?, before: expiry(&names)? }).await
+}
+
+/// Pulsar expires one more message than was named if `excluded` is set. Here nothing after the named one is ever dropped, and
+/// a batch stays whole unless that is its last message.
+async fn expire_through(api: Api, names: Names, Body(position): Body<Position>) -> Done {
+    api.require_finalized().await?;
+    let Start { id: place, .. } = Position { excluded: true, ..position }.resolve(&api, &names).await?;
+    apply(&api, &names, Verb::SkipBefore { name: names.get("subscription")?, place }).await
 }
 
 async fn expire_all(api: Api, names: Names) -> Done {

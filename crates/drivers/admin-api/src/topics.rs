@@ -217,8 +217,7 @@ async fn terminate(api: Api, names: Names) -> Answer {
 
 /// Lifts what the topic refuses because Go's client has used transactions on it.
 async fn allow_batches(api: Api, names: Names) -> Done {
-    let level = metadata::in_force::level(&api.store).await.map_err(Failure::unavailable)?;
-    level.require(ledger::Level::TWO).map_err(Failure::refused)?;
+    api.require_finalized().await?;
     api.change(&names.topic, &Verb::AllowBatches).await.and(DONE)
 }
 

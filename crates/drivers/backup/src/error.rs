@@ -1,7 +1,7 @@
 //! Why a backup or a restore has stopped.
 
 use formats::Unreadable;
-use ledger::{ClusterId, ShardId, WallTime};
+use ledger::{ClusterId, EntryId, Key, LedgerId, NodeName, ShardId, WallTime};
 
 /// Either can be tried again after any of these.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,14 @@ pub enum Error {
     NoBackup,
     #[error("the bucket has no restore point of cluster {0}")]
     NoBackupOf(ClusterId),
+    #[error(
+        "cluster {0} has written no far point; without a `far_rack`, use `ledgerline cluster restore --promote`"
+    )]
+    NoFarPoint(ClusterId),
+    #[error("neither the bucket nor the far rack has entry {entry} of ledger {ledger} in {key}")]
+    NotInFarRack { key: Key, ledger: LedgerId, entry: EntryId },
+    #[error("the storage node {0} cannot be read: {1}")]
+    FarNodeFails(NodeName, String),
     /// Each with the time of its newest point, and whether it is a rehearsal.
     #[error("the bucket has the backups of several clusters; choose one with --cluster")]
     SeveralClusters(Vec<(ClusterId, WallTime, bool)>),

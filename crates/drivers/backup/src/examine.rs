@@ -107,7 +107,7 @@ impl<'a, B: Bucket> Examiner<'a, B> {
             {
                 findings.read_bytes += bytes;
                 wanted.push((index, Depth::Bytes));
-            } else if recent.contains(&record.id) || record.ledgers.contains_key(&LedgerId::STATE) {
+            } else if recent.contains(&record.id) || record.ledgers.contains(LedgerId::STATE) {
                 findings.present_bytes += bytes;
                 wanted.push((index, Depth::State));
             } else {
@@ -117,7 +117,7 @@ impl<'a, B: Bucket> Examiner<'a, B> {
         let examine = |(index, depth): (usize, Depth)| async move {
             let record = &records[index];
             let Some(name) = record.archive_name(open.shard) else { return Ok(()) };
-            let state_bytes = record.ledgers.get(&LedgerId::STATE).map_or(0, |extent| extent.bytes);
+            let state_bytes = record.ledgers.get(LedgerId::STATE).map_or(0, |extent| extent.bytes);
             let bytes = if depth == Depth::Bytes { record.bytes() } else { state_bytes };
             let _room = self.room.acquire_many(bytes.min(PACK_BYTES.into()) as u32).await;
             archive.check(name, record, depth).await

@@ -12,6 +12,7 @@
 mod enclosed;
 mod error;
 mod examine;
+mod far;
 mod piece;
 mod point;
 mod publisher;
@@ -22,6 +23,7 @@ pub mod succession;
 
 pub use error::Error;
 pub use examine::{EXAMINED_BYTES, Findings, examine_history};
+pub use far::{FarNode, FarPoints, FarRack};
 pub use point::Point;
 pub use publisher::{Published, Publisher};
 pub use restore::{Order, Restore};

@@ -57,6 +57,11 @@ impl Point {
         self.enclosed.as_ref().is_some_and(|enclosed| enclosed.shards.contains(&shard))
     }
 
+    /// For each shard, the generation below which all were in the bucket when it was cut.
+    pub(crate) fn archived_below(&self) -> BTreeMap<ShardId, GenerationId> {
+        self.cuts.iter().map(|(cut, _)| (cut.key.shard, cut.archived_below)).collect()
+    }
+
     pub(crate) async fn read_enclosed(
         &self,
         bucket: &impl Bucket,
@@ -132,6 +137,7 @@ mod tests {
         record::<Promotion>(&mut golden, "The marker of a promotion");
         record::<WallTime>(&mut golden, "The marker of a hand-over");
         record::<Vec<ledger::cut::Enclosure>>(&mut golden, "A piece with the entries of quiet shards");
+        record::<(Vec<crate::FarNode>, Point)>(&mut golden, "A far point");
         golden.check();
     }
 }

@@ -208,6 +208,9 @@ async fn delete_some_points(bucket: &impl Bucket, cluster: ClusterId) -> Result<
     for &time in times.iter().take(DELETIONS_MAX) {
         delete_point(bucket, cluster, time).await?;
     }
+    for time in backups::far_points(bucket, cluster).await? {
+        bucket.delete(&backups::far_point(cluster, time)).await?;
+    }
     Ok(!times.is_empty() || delete_some_pieces(bucket, cluster, WallTime(u64::MAX)).await?)
 }
 

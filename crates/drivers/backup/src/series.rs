@@ -105,8 +105,7 @@ impl Series {
             series.add_to_catalogue(&page);
             series.write_pieces(bucket).await?;
         }
-        series.close_object();
-        series.write_pieces(bucket).await?;
+        series.finish_pieces(bucket).await?;
         Ok(series)
     }
 
@@ -158,10 +157,15 @@ impl Series {
 
     /// Writes a point after its pieces. Returns false if a rival keeper's has the same time.
     pub async fn write(&mut self, bucket: &impl Bucket, point: &Point) -> Result<bool, Error> {
-        self.close_object();
-        self.write_pieces(bucket).await?;
+        self.finish_pieces(bucket).await?;
         let name = backups::cuts(self.settings.id, point.time);
         Ok(bucket.create(&name, object::encode(&name, point)).await?)
+    }
+
+    /// Writes all the pieces that the last point needs.
+    pub async fn finish_pieces(&mut self, bucket: &impl Bucket) -> Result<(), Error> {
+        self.close_object();
+        self.write_pieces(bucket).await
     }
 
     /// Call it before each beat, so that pieces do not pile up while the bucket is down.

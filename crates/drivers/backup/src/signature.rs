@@ -31,7 +31,7 @@ pub struct Signature {
 /// Leaves the cluster's roll call in the bucket, once it is known whether the bucket has a history that the store lacks.
 pub async fn sign(bucket: &impl Bucket, store: &impl Store, cluster: ClusterId) -> Result<Signature, Error> {
     let found = copies::roll_calls(bucket, cluster).await?;
-    let roll_call = metadata::roll_call::read(store).await?.call.id;
+    let roll_call = metadata::roll_call::present(store).await?.id;
     if !found.contains(&roll_call) {
         // The store knows nothing of it, if the whole cluster has been put back.
         if succession::hand_over(bucket, cluster).await?.is_some() {
@@ -61,8 +61,8 @@ pub async fn notice_lost_ends(bucket: &impl Bucket, cluster: ClusterId, cuts: &[
         let Some(earlier) = earlier.get(&cut.key.shard).filter(is_comparable) else { continue };
         let contents: Contents = contents::decode(&cut.contents)?;
         let closed = contents.closed.iter().filter(|record| record.key(cut.key.shard) == earlier.key);
-        let mut ends = closed.flat_map(|record| &record.ledgers);
-        if ends.any(|(ledger, end)| earlier.ends.get(ledger).is_some_and(|had| had.entries > end.entries)) {
+        let mut ends = closed.flat_map(|record| record.ledgers.iter());
+        if ends.any(|(ledger, end)| earlier.ends.get(&ledger).is_some_and(|had| had.entries > end.entries)) {
             return Ok(copies::notice(bucket, cluster).await?);
         }
     }
@@ -127,7 +127,7 @@ async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue, at: WallTime) -
 }
 
 async fn has_gone_on(store: &impl Store, key: ledger::Key) -> Result<bool, Error> {
-    let is_over = metadata::roll_call::read(store).await?.call.is_over;
+    let is_over = metadata::roll_call::present(store).await?.is_over;
     // An import may have brought that history back since the last look.
     let status = metadata::seats::status(store, key).await?;
     Ok(is_over && !status.is_stopped && !matches!(status.provenance, Provenance::Own | Provenance::CutShort))

@@ -100,7 +100,16 @@ impl History {
         for now in times.map(WallTime) {
             let records = Vec::from_iter(self.records.iter().filter(|record| !record.is_on_disks()).cloned());
             let (open, round, earlier) = (Self::open().id, Duration::from_millis(100), self.progress.take());
-            let step = Step { home: HOME, shard: SHARD, open, records, now, round, earlier };
+            let step = Step {
+                home: HOME,
+                shard: SHARD,
+                open,
+                records,
+                now,
+                owned_ago: Duration::ZERO,
+                round,
+                earlier,
+            };
             without_waiting(self.archive.serve(ArchiveRequest::Scrub(step.into()), |reply| {
                 let ArchiveReply::Scrubbed(progress) = reply else { panic!("{reply:?}") };
                 self.progress = Some(*progress);

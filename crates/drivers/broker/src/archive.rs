@@ -14,8 +14,6 @@ use tokio::sync::Mutex;
 
 use crate::{Config, Error, threads};
 
-/// A lane's part of the memory is this many times its part of the cache.
-const CACHE_DIVISOR: usize = 16;
 /// A bucket can be emptied, and a directory can lose its mount.
 const VERDICT_LASTS: Duration = Duration::from_secs(2);
 /// A copy of the cluster is looked for this often, or once for each upload's period if that is shorter.
@@ -45,7 +43,8 @@ struct Identity {
 impl BucketThread {
     /// One for each lane. No request is sent yet, so a broker starts although its bucket is down.
     pub fn start(bucket: Bucket, etcd: &Client, config: &Config) -> Result<Vec<Self>, Error> {
-        let cache_bytes = (config.lane_bytes() / CACHE_DIVISOR) as u64 * u64::from(config.threads());
+        // Feeds take turns by this size.
+        let cache_bytes = config.lane().0.topics.read_budget_bytes as u64 * u64::from(config.threads());
         let archive = Arc::new(Archive::new(bucket, pack::Settings { cache_bytes, ..Default::default() }));
         let identity = Arc::new(Identity {
             etcd: etcd.clone(),
@@ -91,7 +90,7 @@ impl BucketThread {
             self.identity.confirm(&self.archive.bucket).await?;
         }
         if matches!(request, ArchiveRequest::Sweep(_)) {
-            let current = metadata::roll_call::read(&self.identity.etcd).await?.call.id;
+            let current = metadata::roll_call::present(&self.identity.etcd).await?.id;
             if *self.identity.signed.lock().await != Some(current) {
                 return Err("it is not known yet whether a copy of the cluster has used the bucket".into());
             }

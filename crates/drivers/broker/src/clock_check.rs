@@ -5,9 +5,11 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use control::clocks::{Machine, Reading, Readings, Setting};
+use control::clocks::{Machine, Reading, Readings, SAMPLE, Setting, is_confirmed_by};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use ledger::{NodeName, StorageState};
+use rand::seq::IteratorRandom;
 use records::Change;
 use tokio::sync::{Notify, watch};
 use transport::{Clock, Host};
@@ -21,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 64;
 /// The machine's clock has been set if it has moved by more microseconds than this against the steady one.
 const STEP_MIN: u64 = 100_000;
+/// A smaller move than that is followed at the next comparison, for which no sample will then do.
+const DRIFT_MAX: u64 = 500;
 
 /// A node's HTTP address, and its rack.
 type Peer = (String, Option<NodeName>);
@@ -94,11 +98,8 @@ impl ClockCheck {
         loop {
             let compared = Clock::offset_of_machine();
             self.compare(compared).await;
-            let due = Instant::now() + COMPARE_EVERY;
             if self.is_trusted() {
-                while Instant::now() < due && Clock::offset_of_machine().abs_diff(compared) <= STEP_MIN {
-                    tokio::time::sleep(LOOK_EVERY).await;
-                }
+                self.until_in_doubt(compared).await;
                 quiet_until = Instant::now() + COMPARE_EVERY;
                 continue;
             }
@@ -114,6 +115,33 @@ impl ClockCheck {
             _ = tokio::time::timeout(if is_overdue { RETRY } else { LOOK_EVERY }, self.has_news.notified())
                 .await;
         }
+    }
+
+    /// Returns when all must be asked again. If every broker asked every node each time, that would grow with their square.
+    async fn until_in_doubt(&self, compared: i64) {
+        let moved = || Clock::offset_of_machine().abs_diff(compared);
+        loop {
+            let due = Instant::now() + COMPARE_EVERY;
+            while Instant::now() < due && moved() <= STEP_MIN {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            if moved() > DRIFT_MAX || !self.is_confirmed_by_a_sample().await {
+                return;
+            }
+        }
+    }
+
+    async fn is_confirmed_by_a_sample(&self) -> bool {
+        let machines: BTreeMap<_, _> = (self.addresses().iter().flatten())
+            .map(|(_, (address, _))| (machine_of(address), address.clone()))
+            .filter(|(machine, _)| *machine != self.machine)
+            .collect();
+        let Some(setting) = self.setting.borrow().filter(|_| machines.len() > 2 * SAMPLE) else {
+            return false;
+        };
+        let sample = machines.values().sample(&mut rand::rng(), SAMPLE);
+        let answers = join_all(sample.into_iter().map(|address| clock_of(address))).await;
+        is_confirmed_by(setting.offset, &Vec::from_iter(answers.into_iter().flatten()))
     }
 
     async fn compare(&self, own: i64) {

@@ -8,14 +8,15 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::thread;
 use std::time::Duration;
 
-use lane::Tuning;
 use lane::traffic::{Limits, Pacing};
+use lane::{Home, Tuning};
 use ledger::owner::ArchiveTuning;
 use ledger::{NodeName, Timeouts};
 use metadata::catalogue;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_inline_default::serde_inline_default;
+use transport::proxy::Proxies;
 
 use crate::advertised::Advertised;
 use crate::memory;
@@ -39,6 +40,13 @@ pub struct Config {
     // A door frees default clients from a silent broker in seconds, and not in a minute. There is none by default because
     // no port is known to be free, and on `listen` it would make every client pay for a relay (`journal/door.md`).
     pub door: Option<SocketAddr>,
+    /// The IP addresses or networks, such as `10.0.0.0/24`, of the proxies that may name their clients by the PROXY protocol.
+    /// Statistics and the log then show those clients' own addresses.
+    // It shows who is behind a proxy. It is empty by default because whoever is listed can name any address. List your
+    // load balancers, and the gateways that relay by themselves (`journal/proxy-protocol.md`).
+    #[serde(default)]
+    #[schemars(with = "Vec<String>")]
+    pub proxies: Proxies,
     /// The address on which it serves devices that speak MQTT, with TLS if the cluster has that. Any broker serves any device.
     // It lets devices do without a bridge. There is none by default because it is one more open port. Set it where there
     // are devices (`journal/mqtt.md`).
@@ -69,6 +77,18 @@ pub struct Config {
     /// The `rack` of the storage nodes with which it may fail. It reads from those, and brokers in other racks are the
     /// first to take over from it.
     pub rack: Option<String>,
+    // It saves each publish one crossing between regions. It is empty by default because only the operator knows where
+    // the clients are. Set it wherever racks are milliseconds apart. See journal/regions.md.
+    /// The racks that are nearest to the clients. Their brokers own all shards while any of them can. Give
+    /// all brokers the same list.
+    #[serde(default)]
+    home: Vec<String>,
+    // It cuts the loss of a whole region from five minutes to three seconds, and costs publishes nothing. It is unset by
+    // default because it takes a second region, and brokers then stop when both that and the bucket are out of reach. Set it
+    // when the third rack is in another region than the first two. See journal/far-rack.md.
+    /// The rack in another region from which `cluster promote` can go on if all others are lost. It needs a `bucket`.
+    /// Give all brokers the same one.
+    far_rack: Option<String>,
     /// What Pulsar's tools and series call the cluster: `ledgerline`, or in standalone `standalone`. It answers to any name.
     pub cluster_name: Option<String>,
 
@@ -98,6 +118,9 @@ pub struct Config {
     /// A reader's place is kept for this time.
     #[serde_inline_default(Tuning::default().topics.assured_memory_seconds)]
     deduplication_seconds: u64,
+    // It protects publishes from a catch-up, beside which their p99 has reached 19 ms. It is unset by default because no rate
+    // suits every disk, and the earlier default of 100 MB/s held backlogs far below what the disks could give. Set it where
+    // publish latency matters more than catching up. See journal/reading-ahead.md.
     /// A limit on how fast a thread that takes publishes may read backlogs for consumers that are far behind. Without
     /// one it reads as fast as its publishes allow. It may always read twice what is published for those consumers.
     backlog_bytes_per_second: Option<u64>,
@@ -133,6 +156,11 @@ pub struct Config {
     /// A shard also closes a generation that holds anything when it is about this old.
     #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
     roll_age_seconds: u64,
+    /// Busy brokers write to as few storage nodes at a time as take at most this much each, which saves the others' syncs. The nodes take turns by the hour. A disk writes about twice as much, so raise it for fast disks. 0 always writes to every node. Give all brokers the same.
+    #[serde_inline_default(Tuning::default().log.node_bytes_per_second)]
+    storage_node_bytes_per_second: u64,
+    // Merging keeps etcd, brokers' memory and takeovers small at any age. It is off by default without a bucket because it then
+    // rewrites acknowledged messages. Set 16 where such a cluster keeps messages for weeks or more. See journal/merges.md.
     /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never. It is 256 with a `bucket`, and otherwise 0. With a bucket, a shard of many topics merges sooner.
     merge_above_generations: Option<u16>,
     // It makes long retention cheap, repair short and backups possible. It is unset by default because only the operator
@@ -179,6 +207,27 @@ impl Config {
         self.threads.map_or_else(cores, NonZeroU16::get)
     }
 
+    pub(crate) fn home(&self) -> Home {
+        Home::of(&self.home).without(self.far_rack())
+    }
+
+    pub(crate) fn far_rack(&self) -> Option<NodeName> {
+        ledger::racks::named(self.far_rack.as_deref())
+    }
+
+    /// Fails if the settings about regions contradict each other.
+    pub fn check_regions(&self) -> Result<(), crate::Error> {
+        let problem = match self.far_rack() {
+            Some(_) if self.bucket.is_none() => "`far_rack` needs a `bucket`, which holds its restore points",
+            Some(far) if self.home.iter().any(|rack| *rack == far) => "`far_rack` cannot be one of `home`",
+            _ if !self.home.is_empty() && ledger::racks::named(self.rack.as_deref()).is_none() => {
+                "with `home`, a broker must name its own `rack`"
+            }
+            _ => return Ok(()),
+        };
+        Err(crate::Error::Regions(problem))
+    }
+
     /// Each lane's part of the memory.
     pub(crate) fn lane_bytes(&self) -> usize {
         self.memory_bytes.map_or(memory::LANE_BYTES_DEFAULT, |bytes| bytes / usize::from(self.threads()))
@@ -188,6 +237,8 @@ impl Config {
         let (mut tuning, mut limits) = memory::divide(self.lane_bytes());
         tuning.message_bytes_max = self.message_bytes_max;
         tuning.balance = self.balance;
+        tuning.home = self.home();
+        tuning.far_rack = self.far_rack();
         tuning.hold_seconds = self.wait_seconds;
         tuning.keep_alive_seconds = self.keep_alive_seconds;
         tuning.head_start_millis = self.head_start_millis;
@@ -195,6 +246,7 @@ impl Config {
             Timeouts { failover_millis: self.failover_millis, slow_storage_millis: self.slow_storage_millis };
         tuning.log.roll_bytes = self.roll_bytes;
         tuning.log.roll_age_seconds = self.roll_age_seconds;
+        tuning.log.node_bytes_per_second = self.storage_node_bytes_per_second;
         // With a bucket a shard rolls twenty times as often, and a merge rewrites no message.
         let merge_above = if self.bucket.is_some() { 256 } else { tuning.log.merge_above_generations };
         tuning.log.merge_above_generations = self.merge_above_generations.map_or(merge_above, usize::from);

@@ -42,6 +42,7 @@ const DESCRIPTORS_RESERVED_MAX: usize = 1_000_000;
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
     memory::check(config.lane_bytes())?;
+    config.check_regions()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(serve(&config));
     // A name lookup may be stuck in the runtime's pool, and is not worth waiting for.
@@ -51,7 +52,7 @@ pub fn run(config: Config) -> Result<(), Error> {
 
 async fn serve(config: &Config) -> Result<(), Error> {
     let mut signals = Signals::new()?;
-    let overview = Arc::new(Overview::new(&config.lane().0));
+    let overview = Arc::new(Overview::new(config));
     crate::grants::expect();
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
@@ -65,7 +66,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let admin = threads::serve_on(admin_thread, admin);
     let mut routes =
         overview.router().merge(backup::refuse_changes_while_sealed(admin, overview.backup.clone()));
-    routes = routes.merge(desk.gateways.router(overview.clone(), config.mqtt.map(|address| address.port())));
+    routes = routes.merge(desk.gateways.router(overview.clone(), config));
     let backup_thread = config.bucket.as_ref().map(|_| threads::spawn("backup")).transpose()?;
     if let Some(thread) = &backup_thread {
         routes = routes.merge(threads::serve_on(thread.clone(), backup::router(overview.backup.clone())));
@@ -184,12 +185,13 @@ async fn start(
         return Err(ended);
     }
     catalogue.joined(membership.clone());
+    overview.way_home.start(&client, catalogue.client(), &handles);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
     let timeouts = config.lane().0.timeouts;
     let mut doors = Vec::new();
     let mut greeted = Vec::new();
-    if transport::credentials::installed().is_some() {
+    if transport::credentials::installed().is_some() || !config.proxies.is_empty() {
         greeted.extend(
             lanes.iter_mut().filter_map(|lane| Some((lane.listener.take()?, Port::Lane(lane.handover())))),
         );
@@ -199,7 +201,7 @@ async fn start(
         let terms = transport::websocket::Terms { protocol: "mqtt", origins, setting: "mqtt_origins" };
         greeted.push((listener, Port::Mqtt(lanes.iter_mut().map(IdleLane::handover).collect(), terms)));
     }
-    greeter::spawn(&greeted, &failures)?;
+    greeter::spawn(&greeted, &config.proxies, &failures)?;
     if let Some(listener) = listener {
         let handovers: Vec<_> = lanes.iter_mut().map(IdleLane::handover).collect();
         // A relay costs less than a lane spends on the same messages, so as many threads keep up with as many lanes.
@@ -207,7 +209,7 @@ async fn start(
             let door = Door::new(client.settings().id, me.incarnation, timeouts);
             doors.push(door::spawn(
                 door,
-                listener.try_clone()?,
+                (listener.try_clone()?, config.proxies.clone()),
                 handovers.clone(),
                 connections.clone(),
                 failures.clone(),
@@ -238,11 +240,7 @@ async fn start(
     overview.started(me.clone(), client.settings(), handles.clone());
 
     tokio::spawn(desk.gateways.clone().watch(me.incarnation, handles.clone()));
-    tokio::spawn(door::report_isolation(
-        doors.clone(),
-        (me.incarnation, handles.clone()),
-        Arc::clone(overview),
-    ));
+    tokio::spawn(door::report_isolation(doors.clone(), handles.clone(), Arc::clone(overview)));
     let overview = Arc::clone(overview);
     let desk = Arc::clone(desk);
     let (mut all_lanes, clock) = (Lanes::new(timeouts), Clock::start());
@@ -291,13 +289,13 @@ fn start_clock(config: &Config, http_port: u16, client: &Client, lanes: Vec<Lane
 async fn await_roll_call(client: &Client) -> bool {
     const PATIENCE: Duration = Duration::from_secs(5);
     let until_over = async {
-        while !metadata::roll_call::read(client).await.is_ok_and(|roll| roll.call.is_over) {
+        while !metadata::roll_call::present(client).await.is_ok_and(|call| call.is_over) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
     // No lane may run in a cluster that is being restored from a bucket.
     tokio::time::timeout(PATIENCE, until_over).await.is_ok()
-        || metadata::backup::site::read(&client.despite_curfew()).await != Ok(None)
+        || metadata::backup::site::read(&client.despite_freeze()).await != Ok(None)
 }
 
 fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {

@@ -5,16 +5,16 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
 
 use budget::{Charge, LogRate};
-use ledger::Incarnation;
 use pulsar::{Authorisation, Door, Origin, TurnedAway, Way};
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use records::Change;
+use transport::proxy::{self, Proxies};
 use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Waker};
 
 use crate::Error;
@@ -61,13 +61,9 @@ impl DoorHandle {
     }
 }
 
-/// Tells the doors whenever their broker is cut off, or is so no longer. Its lanes then close what the doors have handed them,
-/// since a lookup that has come through a door cannot be sent on to another broker.
-pub async fn report_isolation(
-    doors: Vec<DoorHandle>,
-    (me, lanes): (Incarnation, Vec<LaneHandle>),
-    overview: Arc<Overview>,
-) {
+/// Tells the doors and the lanes whenever their broker is cut off, or is so no longer. The lanes then close what the doors have
+/// handed them, since a lookup that has come through a door cannot be sent on to another broker.
+pub async fn report_isolation(doors: Vec<DoorHandle>, lanes: Vec<LaneHandle>, overview: Arc<Overview>) {
     let mut is_shut = false;
     while !doors.is_empty() {
         tokio::time::sleep(REPORT_INTERVAL).await;
@@ -76,9 +72,9 @@ pub async fn report_isolation(
         }
         is_shut = !is_shut;
         doors.iter().for_each(|door| door.send(News::IsIsolated(is_shut)));
+        lanes.iter().for_each(|lane| lane.send(vec![lane::Input::DoorShut(is_shut)]));
         if is_shut {
             tracing::warn!("cut off from storage and from etcd; the door is shut");
-            lanes.iter().for_each(|lane| lane.send(vec![lane::Input::DoorLost(me)]));
         } else {
             tracing::info!("the door is open again");
         }
@@ -88,14 +84,14 @@ pub async fn report_isolation(
 /// The threads share the listener, and whichever is idle takes the next caller.
 pub fn spawn(
     door: Door,
-    listener: TcpListener,
+    (listener, proxies): (TcpListener, Proxies),
     lanes: Vec<Handover>,
     connections: Connections,
     failures: tokio::sync::mpsc::Sender<Error>,
 ) -> io::Result<DoorHandle> {
     let mut network = Network::new()?;
     network.listen(listener, Callers::Anyone)?;
-    network.distrust_all();
+    network.distrust_all(proxies);
     let ((inbox, news), waker) = (mpsc::sync_channel(INBOX_BATCHES), network.waker());
     let (ends, log_rate) = Default::default();
     let door = DoorLoop { door, network, lanes, connections, ends, news, clock: Clock::start(), log_rate };
@@ -106,11 +102,13 @@ pub fn spawn(
     Ok(DoorHandle(inbox, waker))
 }
 
-pub fn origin_of(peer: SocketAddr) -> Origin {
-    Origin {
+pub fn origin_of<T>(network: &Network<T>, id: ConnectionId) -> Option<Origin> {
+    let peer = network.peer(id)?;
+    Some(Origin {
         address: crate::gateways::octets(peer.ip()),
         holder: format!("the address {}", transport::source_of(peer)),
-    }
+        announced: network.announced(id).map(|client| crate::gateways::octets(client.ip())),
+    })
 }
 
 impl DoorLoop {
@@ -168,6 +166,7 @@ impl DoorLoop {
                 Ok(Some((frame, length))) => greeting = Some((frame.command, bytes[length..].to_vec())),
                 Err(_) if crate::neighbours::is_neighbour(network, id, bytes) => mail = Some(bytes.to_vec()),
                 Err(error) => {
+                    proxy::note_stray_header(bytes, || network.peer(id));
                     let refusal = pulsar::not_allowed(&error.to_string());
                     network.write(id, |output| pulsar_wire::encode(&refusal, None, output));
                     network.close(id);
@@ -179,13 +178,13 @@ impl DoorLoop {
         if let Some(mail) = mail {
             return self.network.hand_over(id, mail, None, &self.lanes[0]);
         }
-        let Some(((mut first, rest), peer)) = greeting.zip(self.network.peer(id)) else { return };
+        let Some(((mut first, rest), origin)) = greeting.zip(origin_of(&self.network, id)) else { return };
         let keys = transport::credentials::installed().map(|credentials| credentials.token_keys());
         let share_of =
             |holder: &str| self.connections.lock().expect("a panic ends the process").account(holder);
         let now = self.clock.now();
         let token = keys.map(|keys| Authorisation::examine(&first, &keys, now.wall));
-        let way = self.door.admit(&mut first, origin_of(peer), token.as_ref(), share_of, now);
+        let way = self.door.admit(&mut first, origin, token.as_ref(), share_of, now);
         let mut bytes = Vec::new();
         if way.is_ok() {
             pulsar_wire::encode(&first, None, &mut bytes);
@@ -209,7 +208,7 @@ impl DoorLoop {
             Err(TurnedAway::Shut) => self.close(id),
             Err(TurnedAway::NoSuchLane(lane)) => {
                 if self.log_rate.allows(now.time) {
-                    tracing::info!(%peer, ?lane, "a client has asked for a lane that is gone, or is no member's");
+                    tracing::info!(peer = ?self.network.caller(id), ?lane, "a client has asked for a lane that is gone, or is no member's");
                 }
                 self.close(id);
             }

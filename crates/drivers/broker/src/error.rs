@@ -16,6 +16,8 @@ pub enum Error {
          raise it, or lower `threads`"
     )]
     TooLittleMemory { lane_bytes: usize, lane_bytes_min: usize },
+    #[error("{0}")]
+    Regions(&'static str),
     #[error("one of this broker's threads has stopped running; start the broker again")]
     HungLane,
     #[error(transparent)]

@@ -10,6 +10,7 @@ use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::post;
 use transport::status::{Router, Status};
 
+use crate::Config;
 use crate::handle::LaneHandle;
 
 /// Enough for a few thousand lanes.
@@ -33,7 +34,8 @@ impl Gateways {
     }
 
     /// The route at which gateways introduce themselves.
-    pub fn router(self: &Arc<Self>, status: Arc<dyn Status>, mqtt_port: Option<u16>) -> Router {
+    pub fn router(self: &Arc<Self>, status: Arc<dyn Status>, config: &Config) -> Router {
+        let (mqtt_port, proxies) = (config.mqtt.map(|address| address.port()), config.proxies.clone());
         let gateways = Arc::clone(self);
         let answer = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, body: String| {
             let introduction = transport::json::decode(body).map_err(|_| StatusCode::BAD_REQUEST)?;
@@ -44,7 +46,8 @@ impl Gateways {
                 (_, Ok(())) => Health::Serving,
                 _ => Health::Unwell,
             };
-            Ok::<_, StatusCode>(transport::json::encode(&Welcome { broker, health, mqtt_port }))
+            let takes_header = proxies.include(from.ip());
+            Ok::<_, StatusCode>(transport::json::encode(&Welcome { broker, health, mqtt_port, takes_header }))
         };
         Router::new()
             .route(Introduction::PATH, post(answer).layer(DefaultBodyLimit::max(INTRODUCTION_BYTES_MAX)))

@@ -1,4 +1,4 @@
-//! The *greeters*: threads that answer the lanes' ports in a cluster with TLS, and the port for MQTT in any.
+//! The *greeters*: threads that answer the lanes' ports in a cluster with TLS or with proxies, and the port for MQTT in any.
 //!
 //! A handshake and a token's signature cost twenty times what the rest of an attach does, and when a broker dies,
 //! thousands of clients bring theirs at once. So a greeter does both, and hands the lane a socket whose first command is
@@ -13,6 +13,7 @@ use lane::Decoded;
 use pulsar::Authorisation;
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use transport::credentials::Credentials;
+use transport::proxy::{self, Proxies};
 use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, own_core, websocket};
 
 use crate::Error;
@@ -39,12 +40,16 @@ struct Greeter {
 }
 
 /// Every greeter listens on every lane's port, since all lookups may come to one.
-pub fn spawn(ports: &[(TcpListener, Port)], failures: &tokio::sync::mpsc::Sender<Error>) -> io::Result<()> {
+pub fn spawn(
+    ports: &[(TcpListener, Port)],
+    proxies: &Proxies,
+    failures: &tokio::sync::mpsc::Sender<Error>,
+) -> io::Result<()> {
     let credentials = transport::credentials::installed();
     for _ in 0..thread::available_parallelism()?.get().min(GREETERS_PER_LANE * ports.len()) {
         let mut greeter =
             Greeter { network: Network::new()?, ports: BTreeMap::new(), credentials, clock: Clock::start() };
-        greeter.network.distrust_all();
+        greeter.network.distrust_all(proxies.clone());
         for (listener, port) in ports {
             greeter.network.listen(listener.try_clone()?, Callers::Anyone)?;
             greeter.ports.insert(listener.local_addr()?.port(), port.clone());
@@ -84,7 +89,11 @@ impl Greeter {
         let Some(port) = self.network.state(id).map(|called| &self.ports[called]) else { return };
         let (keys, now) = (self.credentials.map(Credentials::token_keys), self.clock.now().wall);
         let (mut greeting, mut switch) = (None, None);
-        self.network.read(id, |_, bytes| {
+        self.network.read(id, |network, bytes| {
+            if proxy::note_stray_header(bytes, || network.peer(id)) {
+                network.close(id);
+                return bytes.len();
+            }
             // What is no first packet of the port's protocol is for the lane to make sense of.
             let token = match port {
                 Port::Lane(_) => match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {

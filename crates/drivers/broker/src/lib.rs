@@ -19,6 +19,7 @@ mod gateways;
 mod grants;
 mod greeter;
 mod handle;
+mod home;
 mod memory;
 mod metrics;
 mod neighbours;

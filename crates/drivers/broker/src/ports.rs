@@ -253,11 +253,11 @@ impl Clients for Ports<'_> {
     }
 
     fn note_bad_token(&mut self, client: ClientId, subject: Option<&str>, error: security::TokenError) {
-        transport::logins::refuse_token(self.network.peer(ConnectionId(client.0)), subject, error);
+        transport::logins::refuse_token(self.network.caller(ConnectionId(client.0)), subject, error);
     }
 
     fn note_forbidden(&mut self, client: ClientId, subject: Option<&str>, reason: &str) {
-        transport::logins::forbid(self.network.peer(ConnectionId(client.0)), subject, reason);
+        transport::logins::forbid(self.network.caller(ConnectionId(client.0)), subject, reason);
     }
 
     fn admit(&mut self, client: ClientId, holder: &str) -> Result<(), String> {

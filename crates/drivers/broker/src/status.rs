@@ -4,13 +4,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use control::aside::{Aside, Own};
-use lane::{LaneStats, Tuning};
+use lane::LaneStats;
 use ledger::{ClusterSettings, Owner};
 use records::Change;
 use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
+use crate::Config;
 use crate::backup::Station;
 use crate::handle::{LaneHandle, REPORT_INTERVAL, Report};
 
@@ -22,6 +23,7 @@ pub struct Overview {
     is_pinned: bool,
     state: Mutex<State>,
     pub backup: Arc<Station>,
+    pub way_home: Arc<crate::home::Way>,
 }
 
 #[derive(Default)]
@@ -36,12 +38,14 @@ struct State {
 }
 
 impl Overview {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let (tuning, _) = config.lane();
         Self {
             silence: tuning.timeouts.silence(),
             is_pinned: !tuning.balance,
             state: Mutex::default(),
-            backup: Arc::default(),
+            backup: Station::new(config).into(),
+            way_home: crate::home::Way::new(config).into(),
         }
     }
 
@@ -60,6 +64,8 @@ impl Overview {
     }
 
     pub fn observe(&self, changes: &[Change]) {
+        self.way_home.observe(changes);
+        self.backup.far.iter().for_each(|far| far.observe(changes));
         if let Some(aside) = &mut self.state().aside {
             changes.iter().for_each(|change| aside.observe(change));
         }
@@ -102,7 +108,7 @@ impl Overview {
                 .map(json)
                 .ok_or(StatusCode::SERVICE_UNAVAILABLE)
         };
-        transport::status::router(self.clone()).route(VANTAGE_PATH, get(answer))
+        transport::status::router(self.clone()).route(VANTAGE_PATH, get(answer)).merge(self.way_home.router())
     }
 
     pub fn unbind_still_lanes(&self) {
@@ -140,6 +146,9 @@ impl Overview {
         }
         if self.state().aside.as_ref().is_some_and(Aside::is_lagging) {
             return Err("much slower than the other brokers".into());
+        }
+        if self.way_home.is_cut() {
+            return Err("its region is cut off from home, which other brokers still reach".into());
         }
         let obstacle = self.with_aside(|aside, own| judge(aside, &own.lanes));
         let unstarted = || format!("waiting for {}", self.state().waiting_for.as_deref().unwrap_or("etcd"));

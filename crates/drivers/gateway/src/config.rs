@@ -24,15 +24,18 @@ pub struct Config {
     /// The host name by which clients reach this gateway. With TLS, the brokers' certificates must include it.
     #[schemars(with = "String")]
     pub advertise: Host,
-    // It is unset by default because it is one more open port. Set it where the brokers have `mqtt`. See journal/gateway.md.
+    // It gives devices one address that outlives a broker. It is unset by default because it is one more open port. Set it
+    // where the brokers have `mqtt`. See journal/gateway.md.
     /// The address that leads to the brokers' ports for MQTT.
     pub mqtt: Option<SocketAddr>,
-    // It is unset by default because it opens the admin API to all who reach the gateway. Set it where applications
-    // publish or administer by HTTP. See journal/gateway.md.
+    // It gives HTTP clients one address that outlives a broker. It is unset by default because it opens the admin API to all
+    // who reach the gateway. Set it where applications publish or administer by HTTP. See journal/gateway.md.
     /// The address that leads to the brokers' HTTP ports.
     pub broker_http: Option<SocketAddr>,
     /// The address on which it serves its own `/ready` and `/metrics`.
     pub http: SocketAddr,
+    // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
+    // own name at a node. Add a name when a request is refused for it. See journal/web-pages.md.
     /// Further host names by which its own HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{future, io, thread};
 
 use control::gateway::Plan;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -60,9 +61,10 @@ impl Relays {
             };
             let thread = self.relayed.fetch_add(1, Ordering::Relaxed) as usize % self.threads.len();
             let mut plan = self.plan.clone();
+            let announces = plan.borrow().announced_to.contains(&onward);
             self.threads[thread].spawn(async move {
                 tokio::select! {
-                    _ = relay(caller, onward) => {}
+                    _ = relay(caller, onward, announces) => {}
                     _ = plan.wait_for(|plan| !plan.kept.contains(&(port, onward))) => {}
                 }
             });
@@ -70,10 +72,13 @@ impl Relays {
     }
 }
 
-async fn relay(caller: std::net::TcpStream, onward: SocketAddr) -> io::Result<(u64, u64)> {
+async fn relay(caller: std::net::TcpStream, onward: SocketAddr, announces: bool) -> io::Result<(u64, u64)> {
     let mut caller = TcpStream::from_std(caller)?;
     let mut broker = timeout(CONNECT_PATIENCE, TcpStream::connect(onward)).await??;
     caller.set_nodelay(true)?;
     broker.set_nodelay(true)?;
+    if announces {
+        broker.write_all(&transport::proxy::header(caller.peer_addr()?, caller.local_addr()?)?).await?;
+    }
     tokio::io::copy_bidirectional_with_sizes(&mut caller, &mut broker, BUFFER_BYTES, BUFFER_BYTES).await
 }

@@ -73,6 +73,9 @@ enum Command {
     Namespaces(rest::Args<rest::namespaces::Verb>),
     /// List, create and delete tenants.
     Tenants(rest::Args<rest::tenants::Verb>),
+    /// Move a namespace here from Apache Pulsar, or back to it, with every subscription's acks.
+    #[command(subcommand)]
+    Migrate(Box<migrate::Command>),
     /// Put a cluster under load, check every message, and report latency, stalls and CPU.
     Bench(Box<load_generator::Args>),
     /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
@@ -117,6 +120,7 @@ pub fn main() -> ExitCode {
         Command::Bench(mut args) => {
             args.target().map_or(Ok(()), terminal::aim).and_then(|()| load_generator::run(*args))
         }
+        Command::Migrate(command) => migrate::run(*command),
         Command::Broker(args) => broker::run(&args),
         Command::Gateway(args) => gateway::run(&args),
         Command::Storage(args) => storage::run(&args),

@@ -118,6 +118,12 @@ impl Node {
         get(&self.ready_url).is_ok()
     }
 
+    /// Whether something answers at the node's address, ready or not.
+    pub fn answers(&self) -> bool {
+        call::wait(call::send(call::Request::get(&self.ready_url), String::new(), HTTP_PATIENCE, usize::MAX))
+            .is_ok()
+    }
+
     /// What the node says that it waits for, if it answers that it is not ready; or why it cannot be asked.
     pub fn obstacle(&self) -> Option<String> {
         let asked = call::send(call::Request::get(&self.ready_url), String::new(), HTTP_PATIENCE, usize::MAX);

@@ -151,6 +151,9 @@ pub struct Workload {
     /// Let the subscriptions that never stop reading share their sockets
     #[arg(long, help_heading = "Clients")]
     pub mix_subscriptions: bool,
+    /// Read and write the sockets only this often, so that more messages share a packet. The wait counts in every latency
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=100), help_heading = "Clients")]
+    pub gather_ms: u64,
     /// Unanswered messages to allow. Further ones wait, and are still timed from when they were due
     #[arg(long, default_value = "2000000", help_heading = "Clients")]
     pub max_pending: NonZeroUsize,

@@ -1,7 +1,8 @@
 //! Keeping this node's [copy of the catalogue](ledger::catalogue_copy) up to date.
 //!
 //! A copy begins with a snapshot, and then takes each write. Every change of the catalogue waits for that, so a file that has
-//! doubled is compacted between saves, and the store is read again only once it cannot say what came next.
+//! doubled is compacted between saves, and the store is read again only once it cannot say what came next. That holds
+//! across a restart of this node too.
 //! During a roll call the copy stays as it is, and the store may [get it back](metadata::reinstate).
 
 use std::cell::Cell;
@@ -87,7 +88,12 @@ struct Keeper {
     roll_call_news: Arc<Notify>,
     /// The last roll call after which the store was offered what it had lost by a skip.
     handed_in: Cell<RollCallId>,
+    /// No copy has been begun since the start. What ends one might end it again if it were taken up, so later ones are new.
+    may_resume: Cell<bool>,
 }
+
+/// A key, and a write of it.
+type Written = (String, Write);
 
 /// What the store has delivered and the file lacks. It holds each key once, so the catalogue's size bounds it.
 struct Unsaved {
@@ -125,6 +131,7 @@ pub fn start(server: &Server, etcd: &Client, shared: Arc<Keeping>) -> Result<(),
         shared,
         roll_call_news,
         handed_in: Cell::default(),
+        may_resume: Cell::new(true),
     };
     server.spawn("catalogue", move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(keeper.run())
@@ -195,7 +202,9 @@ impl Keeper {
             sleep(NEWS_PAUSE).await;
             let mut roll = self.shared.watched.lock().expect("a panic ends the process");
             roll.ack_quorum = self.etcd.settings().replication.ack_quorum();
-            if self.must_keep(&roll) == keeps {
+            // A node that was to be a keeper once it was a member may be passed over by later ones, and then awaits no copy.
+            let is_passed_over = keeps && !self.shared.is_done() && !is_keeper(&roll, &self.me.node);
+            if self.must_keep(&roll) == keeps || is_passed_over {
                 return;
             }
         }
@@ -205,9 +214,9 @@ impl Keeper {
     async fn compare(&self, call: RollCallId) -> Result<(), Break> {
         let (summary, records) = catalogue_file::read(&*self.directory)?;
         if let Some(Version { roll_call, .. }) = summary.version {
-            let is_contradicted = self.store_lacks(&records).await?;
+            let is_contradicted = self.store_lacks(reinstate::last_change(&records)).await?;
             let held = Held { node: &self.me.node, roll_call, records: &records, is_contradicted };
-            if reinstate::meet(&self.etcd.despite_curfew(), call, held, rand::random()).await? {
+            if reinstate::meet(&self.etcd.despite_freeze(), call, held, rand::random()).await? {
                 tracing::warn!(
                     "etcd had gone back to an earlier state, and now has this node's copy of the catalogue"
                 );
@@ -239,22 +248,36 @@ impl Keeper {
     }
 
     /// Whether the store's history is known not to have the copy's last change.
-    async fn store_lacks(&self, records: &Catalogue) -> Result<bool, metadata::Error> {
-        let Some((key, write)) = reinstate::last_change(records) else { return Ok(false) };
-        Ok(self.etcd.revision().await? < write.revision || self.etcd.contradicts(key.clone(), write).await?)
+    async fn store_lacks(&self, last_change: Option<(&String, &Write)>) -> Result<bool, metadata::Error> {
+        let Some((key, write)) = last_change else { return Ok(false) };
+        Ok(self.etcd.has_had(key.clone(), write).await? == Some(false))
     }
 
     /// A store that is resumed from a snapshot of its memory goes back without a roll call. It must have one before it
-    /// may overwrite the copy.
-    async fn check_store(&self, call: RollCallId) -> Result<(), Break> {
-        let (summary, records) = catalogue_file::read(&*self.directory)?;
-        let copied_under = summary.version.unwrap_or_default().roll_call;
-        if copied_under > call || (copied_under == call && self.store_lacks(&records).await?) {
+    /// may overwrite the copy. Returns the copy, if the store can still tell all that came after some revision in it.
+    async fn check_store(&self, call: RollCallId) -> Result<Option<(Writer, Revision)>, Break> {
+        let (mut last_change, mut last_write) = (None, None);
+        let found = catalogue_file::scan(&*self.directory, |writes| {
+            let puts = || writes.iter().filter(|(_, write)| write.value.is_some());
+            keep_latest(&mut last_change, puts().filter(|(key, _)| copy::is_kept(key)));
+            keep_latest(&mut last_write, puts().filter(|(key, _)| copy::is_copied(key)));
+        })?;
+        let Version { roll_call: copied_under, revision: reached } =
+            found.summary.version.unwrap_or_default();
+        let last_change = last_change.as_ref().map(|(key, write)| (key, write));
+        if copied_under > call || (copied_under == call && self.store_lacks(last_change).await?) {
             tracing::error!("etcd has lost writes that this node has a copy of, so a roll call begins");
             roll_call::demand(&self.etcd, copied_under, rand::random()).await?;
             return Err(Break::RollCall);
         }
-        Ok(())
+        // The store may have gone back to before the copy's version, so only a write that both have is a place to go on from.
+        if let Some((key, write)) = last_write.filter(|_| copied_under == call && self.may_resume.get())
+            && write.revision <= reached
+            && self.etcd.has_had(key, &write).await? == Some(true)
+        {
+            return Ok(Writer::resume(&*self.directory, found)?.zip(Some(write.revision)));
+        }
+        Ok(None)
     }
 
     /// The store's present version, if this is still its roll call.
@@ -263,8 +286,10 @@ impl Keeper {
     }
 
     async fn keep_one_copy(&self, call: RollCallId) -> Result<Infallible, Break> {
-        let start = self.version_under(call).await?;
-        self.check_store(call).await?;
+        let present = self.version_under(call).await?;
+        let (resumed, from) = self.check_store(call).await?.unzip();
+        self.may_resume.set(false);
+        let start = Version { revision: from.unwrap_or(present.revision), ..present };
         let unsaved =
             watch::Sender::new(Unsaved { writes: Catalogue::new(), version: start, is_awaited: false });
         let deliver = |writes: Vec<(String, Write)>, version| {
@@ -279,7 +304,7 @@ impl Keeper {
         // The watch runs beside the snapshot, which may take longer than the store remembers its history.
         tokio::select! {
             Err(error) = self.etcd.follow_copied(start, deliver) => Err(error.into()),
-            ended = self.write_copy(call, &unsaved, &saved) => ended,
+            ended = self.write_copy(call, resumed, &unsaved, &saved) => ended,
             never = self.report(unreported) => match never {},
         }
     }
@@ -287,10 +312,14 @@ impl Keeper {
     async fn write_copy(
         &self,
         call: RollCallId,
+        resumed: Option<Writer>,
         unsaved: &watch::Sender<Unsaved>,
         saved: &watch::Sender<Revision>,
     ) -> Result<Infallible, Break> {
-        let mut writer = self.write_snapshot().await?;
+        let mut writer = match resumed {
+            Some(writer) => writer,
+            None => self.write_snapshot().await?,
+        };
         let whole_at = until_answered(async || roll_call::version(&self.etcd).await).await?;
         if whole_at.roll_call != call {
             return Err(Break::RollCall);
@@ -300,7 +329,7 @@ impl Keeper {
         self.save(&mut writer, unsaved, saved)?;
         self.shared.is_done.store(true, Relaxed);
         loop {
-            let length_max = COMPACTION_BYTES_MIN.max(2 * writer.length());
+            let length_max = COMPACTION_BYTES_MIN.max(2 * writer.first_length());
             while writer.length() < length_max {
                 drop(news.wait_for(|unsaved| !unsaved.writes.is_empty()).await);
                 drop(timeout(MARKS_DELAY, news.wait_for(|unsaved| unsaved.is_awaited)).await);
@@ -382,6 +411,13 @@ impl Keeper {
                 sleep(RETRY).await;
             }
         }
+    }
+}
+
+fn keep_latest<'a>(latest: &mut Option<Written>, writes: impl Iterator<Item = &'a Written>) {
+    let newest = writes.max_by_key(|(_, write)| write.revision);
+    if newest.map(|(_, write)| write.revision) > latest.as_ref().map(|(_, write)| write.revision) {
+        *latest = newest.cloned();
     }
 }
 

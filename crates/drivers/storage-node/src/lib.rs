@@ -28,6 +28,7 @@ mod reads;
 mod reconcile;
 mod relay;
 mod server;
+mod sponsor;
 mod status;
 mod syncs;
 #[cfg(test)]
@@ -102,12 +103,14 @@ async fn serve(
     let refused = |source| Error::Refused { path: config.data_dir.clone(), source };
     let metadata_failed = |source| Error::Metadata { path: config.data_dir.clone(), source };
     let belongs_to = Identity::read(&*directory).map_err(refused)?.map(|identity| identity.cluster);
+    belongs_to.into_iter().for_each(|cluster| status.sponsor.belongs_to(cluster));
     if config.await_rebuild {
         status.waiting_for("`ledgerline cluster rebuild-metadata`");
         status.desk.await_rebuild(config, directory.clone(), belongs_to).await?;
     }
     let etcd = config.etcd.connect_storage(&config.name, belongs_to).await.map_err(metadata_failed)?;
 
+    status.sponsor.belongs_to(etcd.settings().id);
     let setup = config.setup(etcd.settings().id);
     status.waiting_for("the journal's replay");
     let opening = tokio::task::spawn_blocking(move || Server::open(directory, setup));

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use ledger::Time;
-use ledger::protocol::{self, Class, Gather, Reply, Request};
+use ledger::protocol::{self, Class, Reply, Request};
 use storage_engine::{Done, Job, Unhurried};
 use transport::{Awaited, ConnectionId, Event, Network};
 
 use crate::hub::{Hub, Mail, node_id};
-use crate::reads::Reads;
+use crate::reads::{Asked, Reads};
 
 /// No read starts for a connection that has this much still to be sent.
 const ANSWERS_BYTES_MAX: usize = 512 << 10;
@@ -238,7 +238,7 @@ impl Port {
     fn start_reads(&mut self) {
         let started = self.reads.start(|id| !self.network.is_congested(id, ANSWERS_BYTES_MAX));
         for (id, reads) in started {
-            self.inputs.extend(Gather::into_requests(reads).map(|request| Input::Request(id, request)));
+            self.inputs.extend(Asked::into_requests(reads).map(|request| Input::Request(id, request)));
         }
     }
 
@@ -249,6 +249,8 @@ impl Port {
             self.inputs.push(Input::Closed(id));
         } else if let Reply::Read(results) = reply {
             self.reads.answered(id, results.len());
+        } else if let Reply::Scanned(_) = reply {
+            self.reads.answered(id, 1);
         }
     }
 }
@@ -305,6 +307,7 @@ fn take(
         Request::Hello(_) => return Err(ONE_HELLO.into()),
         Request::Read(more) => reads.receive(id, more),
         Request::Gather(more) => reads.receive(id, more),
+        Request::Scan(scan) => reads.receive(id, vec![Asked::Scan(scan)]),
         request => inputs.push(Input::Request(id, request)),
     }
     Ok(())

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::protocol::Gather;
+use ledger::protocol::{Gather, Read, Request, Scan};
 use transport::ConnectionId;
 
 /// One connection gets one part in so many of the bound.
@@ -15,6 +15,44 @@ const CHARGE_MAX: u64 = 2 << 20;
 const CHARGE_MIN: u64 = 64 << 10;
 /// A connection with this many reads waiting is not read from.
 const WAITING_MAX: usize = 4096;
+
+/// Whatever gets one answer with entries.
+pub enum Asked {
+    Named(Gather),
+    Scan(Scan),
+}
+
+impl From<Gather> for Asked {
+    fn from(gather: Gather) -> Self {
+        Self::Named(gather)
+    }
+}
+
+impl From<Read> for Asked {
+    fn from(read: Read) -> Self {
+        Self::Named(read.into())
+    }
+}
+
+impl Asked {
+    fn bytes_max(&self) -> u32 {
+        match self {
+            Self::Named(gather) => gather.read.span.bytes_max,
+            Self::Scan(scan) => scan.bytes_max,
+        }
+    }
+
+    pub fn into_requests(all: Vec<Self>) -> impl Iterator<Item = Request> {
+        let (mut named, mut scans) = (Vec::new(), Vec::new());
+        for asked in all {
+            match asked {
+                Self::Named(gather) => named.push(gather),
+                Self::Scan(scan) => scans.push(Request::Scan(scan)),
+            }
+        }
+        Gather::into_requests(named).chain(scans)
+    }
+}
 
 #[derive(Default)]
 pub struct Reads {
@@ -27,7 +65,7 @@ pub struct Reads {
 
 #[derive(Default)]
 struct Reader {
-    waiting: VecDeque<Gather>,
+    waiting: VecDeque<Asked>,
     /// What each running read may bring. Answers come in any order, but the sum comes out the same.
     charges: VecDeque<u64>,
 }
@@ -37,7 +75,7 @@ impl Reads {
         Self { bytes_max, ..Self::default() }
     }
 
-    pub fn receive(&mut self, from: ConnectionId, reads: Vec<impl Into<Gather>>) {
+    pub fn receive(&mut self, from: ConnectionId, reads: Vec<impl Into<Asked>>) {
         self.readers.entry(from).or_default().waiting.extend(reads.into_iter().map(Into::into));
     }
 
@@ -62,7 +100,7 @@ impl Reads {
     pub fn start(
         &mut self,
         mut have_room: impl FnMut(ConnectionId) -> bool,
-    ) -> Vec<(ConnectionId, Vec<Gather>)> {
+    ) -> Vec<(ConnectionId, Vec<Asked>)> {
         let waiting = self.readers.iter().filter(|(_, reader)| !reader.waiting.is_empty());
         let mut order: Vec<_> = waiting.map(|(&id, _)| id).filter(|&id| have_room(id)).collect();
         let served = order.partition_point(|&id| Some(id) <= self.last);
@@ -74,13 +112,13 @@ impl Reads {
             let mut own_bytes: u64 = reader.charges.iter().sum();
             while self.running_bytes < self.bytes_max
                 && own_bytes < self.bytes_max / CONNECTION_PARTS
-                && let Some(gather) = reader.waiting.pop_front()
+                && let Some(asked) = reader.waiting.pop_front()
             {
-                let charge = u64::from(gather.read.span.bytes_max).clamp(CHARGE_MIN, CHARGE_MAX);
+                let charge = u64::from(asked.bytes_max()).clamp(CHARGE_MIN, CHARGE_MAX);
                 reader.charges.push_back(charge);
                 own_bytes += charge;
                 self.running_bytes += charge;
-                reads.push(gather);
+                reads.push(asked);
             }
             if !reads.is_empty() {
                 self.last = Some(id);
@@ -93,7 +131,7 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
-    use ledger::protocol::{Read, ReadId, Span};
+    use ledger::protocol::{ReadId, Span};
 
     use super::*;
 
@@ -110,7 +148,7 @@ mod tests {
         reads
     }
 
-    fn counts(started: Vec<(ConnectionId, Vec<Gather>)>) -> Vec<(u64, usize)> {
+    fn counts(started: Vec<(ConnectionId, Vec<Asked>)>) -> Vec<(u64, usize)> {
         started.into_iter().map(|(id, reads)| (id.0, reads.len())).collect()
     }
 

@@ -22,6 +22,7 @@ use crate::{Config, Directory, Server};
 pub struct NodeStatus {
     pub word: SharedWord,
     pub desk: Desk,
+    pub sponsor: crate::sponsor::Office,
     name: String,
     rack: Option<String>,
     waiting_for: Mutex<&'static str>,
@@ -33,6 +34,7 @@ impl NodeStatus {
         Self {
             word: SharedWord::default(),
             desk: Desk::default(),
+            sponsor: crate::sponsor::Office::new(),
             name: config.name.to_string(),
             rack: config.rack.clone(),
             waiting_for: Mutex::new("etcd"),
@@ -56,6 +58,7 @@ impl NodeStatus {
         let desk = self.desk.clone();
         let own = Router::new()
             .route(SURVEY_PATH, post(move |question| desk.answer(question)))
+            .route(control::mandate::PATH, post(petition))
             .route("/caught-up", get(caught_up))
             .route("/limits/{changed}", get(limits))
             .route("/holdings/{key}", get(holdings))
@@ -81,6 +84,10 @@ impl NodeStatus {
             [(Arc::new(vec![("domain", domain.clone())]), if takes_writes { seats as f64 } else { 0.0 })],
         );
     }
+}
+
+async fn petition(State(status): State<Arc<NodeStatus>>, body: String) -> impl IntoResponse {
+    status.sponsor.hear(body, &status.name, status.is_serving())
 }
 
 /// Rolling maintenance waits for this before it takes the next node down.

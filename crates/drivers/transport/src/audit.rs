@@ -75,7 +75,9 @@ fn may_change(method: &Method, path: &str, requester: Option<&Requester>) -> boo
         ["", "admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"]
         | ["", "admin", "v2", "owners", _, _] => is_by_token,
         // One broker leads the others through a backup's beat.
-        ["", "beat"] => is_by_token,
+        ["", "beat"] | ["", "beat", "far"] => is_by_token,
+        // Each broker asks the far rack for its word every two seconds.
+        ["", "mandate"] => is_by_token,
         // A gateway checks each broker several times a second.
         ["", "gateway"] => is_by_token,
         _ => true,

@@ -164,9 +164,12 @@ impl Socket {
     #[cold]
     fn read_hello(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
         let hello = self.hello.as_mut().expect("the caller has checked");
-        let tls = self.tls.insert(Tls::new(hello.read(&mut self.stream, *has_ended)?));
+        self.tls = hello.read(&mut self.stream, *has_ended)?.map(Tls::new);
         self.hello = None;
-        tls.read(&mut self.stream, buffer, has_ended)
+        match &mut self.tls {
+            Some(tls) => tls.read(&mut self.stream, buffer, has_ended),
+            None => self.stream.read(buffer),
+        }
     }
 
     /// Zero means that the kernel has no room.

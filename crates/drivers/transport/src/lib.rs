@@ -56,6 +56,7 @@ mod outside;
 pub mod own_core;
 mod pieces;
 pub mod pool;
+pub mod proxy;
 mod read_ahead;
 mod resolver;
 pub mod scheduling;

@@ -15,6 +15,8 @@ use crate::{Clock, credentials};
 const FORBIDDEN: &str = "forbidden";
 /// The handshake has failed.
 const TLS: &str = "tls";
+/// A header of the PROXY protocol is malformed, or not from a proxy.
+const PROXY: &str = "proxy";
 const SUBJECT_CHARS_MAX: usize = 100;
 
 static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);
@@ -23,7 +25,7 @@ static REFUSALS: LazyLock<Mutex<BTreeMap<&str, (u64, LogRate)>>> = LazyLock::new
     Mutex::new(
         TokenError::LABELS
             .into_iter()
-            .chain([FORBIDDEN, TLS])
+            .chain([FORBIDDEN, TLS, PROXY])
             .map(|reason| (reason, Default::default()))
             .collect(),
     )
@@ -43,10 +45,18 @@ pub fn forbid(peer: Option<SocketAddr>, subject: Option<&str>, reason: &str) {
     note(FORBIDDEN, peer, subject, reason);
 }
 
+/// Notes a header of the PROXY protocol that is not taken.
+pub(crate) fn refuse_header(peer: Option<SocketAddr>, reason: &str) {
+    note(PROXY, peer, None, reason);
+}
+
 /// Notes a handshake that has failed, unless the caller has only gone away, as a check of the port does.
 pub(crate) fn fail_handshake(peer: Option<SocketAddr>, error: &std::io::Error) {
     if let Some(error) = error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()) {
-        note(TLS, peer, None, format_args!("the TLS handshake failed: {error}"));
+        let is_no_tls = *error == rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType);
+        let hint =
+            if is_no_tls { "; it speaks no TLS, or is a proxy that is not listed in `proxies`" } else { "" };
+        note(TLS, peer, None, format_args!("the TLS handshake failed: {error}{hint}"));
     }
 }
 

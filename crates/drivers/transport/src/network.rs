@@ -18,6 +18,7 @@ use crate::connection::Connection;
 use crate::courier::Courier;
 use crate::hello::Hello;
 use crate::listener::Listener;
+use crate::proxy::Proxies;
 use crate::resolver::Resolver;
 use crate::strangers::{STRANGER_BYTES_MAX, Strangers};
 use crate::table::Table;
@@ -74,6 +75,7 @@ pub struct Network<T = ()> {
     pub(crate) handed_over: Option<Receiver<Socket>>,
     /// Whether callers are strangers even without TLS.
     distrusts_all: bool,
+    proxies: Proxies,
     /// The kernel's events. They are taken out of `self` while they are handled.
     readiness: Option<Events>,
     listeners: Vec<Listener>,
@@ -103,6 +105,7 @@ impl<T> Network<T> {
             strangers: Strangers::new(),
             handed_over: None,
             distrusts_all: false,
+            proxies: Proxies::default(),
             readiness: None,
             listeners: Vec::new(),
             callers: Callers::Nodes,
@@ -126,7 +129,9 @@ impl<T> Network<T> {
     }
 
     /// Bounds callers in number, memory and time until they are [trusted](Self::trust), even nodes, and even without TLS.
-    pub fn distrust_all(&mut self) {
+    /// Those that call from one of the `proxies` may begin with [its header](crate::proxy).
+    pub fn distrust_all(&mut self, proxies: Proxies) {
+        self.proxies = proxies;
         self.distrusts_all = true;
     }
 
@@ -232,6 +237,16 @@ impl<T> Network<T> {
 
     pub fn peer(&self, id: ConnectionId) -> Option<SocketAddr> {
         self.connections.get(id)?.socket.as_ref()?.peer().ok()
+    }
+
+    /// The client that a proxy has named, once the connection's first bytes have been read.
+    pub fn announced(&self, id: ConnectionId) -> Option<SocketAddr> {
+        self.connections.get(id)?.socket.as_ref()?.stream.announced.as_deref().copied()
+    }
+
+    /// The address to log for a connection: the [announced](Self::announced) one, or else its peer's.
+    pub fn caller(&self, id: ConnectionId) -> Option<SocketAddr> {
+        self.connections.get(id)?.socket.as_ref()?.stream.caller()
     }
 
     /// Begins a turn. Sleeps until something happens, a waker is woken or `timeout` passes.
@@ -398,7 +413,9 @@ impl<T> Network<T> {
     fn admit_strangers(&mut self) {
         while let Some((stream, place)) = self.strangers.entrance.admit() {
             let mut socket = Socket::of_caller(stream);
-            socket.hello = credentials::installed().map(|credentials| Hello::new(credentials, self.callers));
+            let is_proxy =
+                !self.proxies.is_empty() && socket.peer().is_ok_and(|peer| self.proxies.include(peer.ip()));
+            socket.hello = Hello::new(credentials::installed(), self.callers, is_proxy);
             socket.place = Some(place);
             self.events.push_back(Event::Incoming(socket));
         }

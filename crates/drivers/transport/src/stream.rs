@@ -4,6 +4,7 @@
 //! room for them, it tells the stream's owner when it has, as after any short write.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -65,6 +66,8 @@ pub struct Stream {
     pub posted: Posted,
     /// Whether a small write is posted. Whoever sets this must see to it that [`Outbox::send`] follows.
     pub is_posting: bool,
+    /// The client that a [proxy](crate::proxy) has named.
+    pub announced: Option<Box<SocketAddr>>,
 }
 
 impl Stream {
@@ -73,7 +76,13 @@ impl Stream {
             outbox: Arc::new(Outbox { tcp, posted: Mutex::default() }),
             posted: Posted::Gone,
             is_posting: false,
+            announced: None,
         }
+    }
+
+    /// The address to log for whoever has called.
+    pub fn caller(&self) -> Option<SocketAddr> {
+        self.announced.as_deref().copied().or_else(|| self.peer_addr().ok())
     }
 
     /// Adds to `bytes`, as far as their capacity goes.

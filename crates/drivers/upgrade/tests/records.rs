@@ -106,7 +106,8 @@ async fn generations_keep_their_meaning_and_gain_an_index_of_their_empty_seats()
     let open = shard.open.unwrap();
     assert_eq!((open.id, open.format, shard.written_by), (GenerationId(3), GenerationFormat::V2, SwapId(9)));
     let closed = at_once(seats::closed_generations(&store, SHARD));
-    let told: Vec<_> = closed.iter().map(|it| (it.format, it.ledgers[&LedgerId(1)].entries)).collect();
+    let told: Vec<_> =
+        closed.iter().map(|it| (it.format, it.ledgers.get(LedgerId(1)).unwrap().entries)).collect();
     assert_eq!(told, [(GenerationFormat::V2, 7); 2]);
     assert_eq!(at_once(store.list(key::VACANCIES.into())).len(), 2);
 }

@@ -13,6 +13,7 @@ public class Tally {
         settings.put("default.key.serde", Serdes.StringSerde.class);
         settings.put("default.value.serde", Serdes.StringSerde.class);
         settings.put("commit.interval.ms", 200);
+        settings.put("repartition.purge.interval.ms", 200);
         settings.put("session.timeout.ms", 10_000);
         var builder = new StreamsBuilder();
         builder.<String, String>stream("scans").groupBy((key, value) -> "all").count().toStream().mapValues(String::valueOf).to("tally");

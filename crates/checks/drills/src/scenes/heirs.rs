@@ -50,14 +50,35 @@ pub fn inherit(stage: &Stage<'_>, rate: u64, stall_limit: f64) -> Result<Vec<Fig
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }
 
+/// The load rises to this `rate` at the event, and is back at the usual one for the last 10 s.
+fn overload(stage: &Stage<'_>, rate: u64, seconds: u64) -> Traffic {
+    let traffic = Traffic::lasting(stage, seconds + 10);
+    let (event, usual) = (traffic.event, traffic.rate);
+    let options =
+        format!("--step {event}:{rate} --step {}:{usual} --max-pending 500000 --shed", event + seconds);
+    Traffic { options, ..traffic }
+}
+
+/// The capacity is what the brokers take in their best ten seconds.
+pub fn long_overload(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const RATE: u64 = 1_200_000;
+    let (mut cluster, traffic) = (with_a_core_each(stage, 3)?, overload(stage, RATE, 60));
+    let report = Load::start(stage, &cluster, &traffic)?.finish()?;
+    let taken = (0..6).map(|tens| report.receipts_per_second(traffic.after(10 * tens..10 * tens + 10)));
+    let (least, capacity) = (taken.clone().fold(f64::MAX, f64::min), taken.fold(0.0, f64::max));
+    let figures = [
+        Figure::at_most("messages/s taken in the best 10 s", capacity, RATE as f64 / 2.0),
+        Figure::at_least("and in the worst 10 s, over that", least / capacity, 0.9),
+        Figure::shown("worst stall, s", report.worst_stall_seconds()),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
 /// All three brokers are overloaded, and one of them has lost four fifths of its core.
 pub fn starved_in_an_overload(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     const SECONDS: u64 = 30;
     const VICTIM: &str = "broker-1";
-    let (mut cluster, mut traffic) = (with_a_core_each(stage, 3)?, Traffic::lasting(stage, SECONDS + 10));
-    let (event, usual) = (traffic.event, traffic.rate);
-    traffic.options =
-        format!("--step {event}:600000 --step {}:{usual} --max-pending 500000 --shed", event + SECONDS);
+    let (mut cluster, traffic) = (with_a_core_each(stage, 3)?, overload(stage, 600_000, SECONDS));
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(-0.3);
     let before = cluster.metrics(Role::Broker).of(VICTIM, SHARDS);

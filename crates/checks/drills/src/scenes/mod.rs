@@ -41,6 +41,8 @@ pub enum Scene {
     ZoneCutOff,
     /// All brokers are overloaded, and one runs only a fifth of the time
     StarvedInAnOverload,
+    /// For a minute, three brokers of one core are offered over twice what they can take
+    LongOverload,
     /// A broker freezes for 20 s
     BrokerFreeze,
     /// A broker falls silent under Java's, Go's and Python's clients, which have default settings and know one address
@@ -107,6 +109,8 @@ pub enum Scene {
     RepairBesideSlowDisk,
     /// A zone's storage nodes come back with empty disks
     ZoneReturnsEmpty,
+    /// A third more storage nodes join
+    StorageJoins,
     /// For 30 s the load is over twice what the cluster can take
     Overload,
     /// The same, with all three brokers on one core
@@ -142,6 +146,7 @@ impl Scene {
             Self::SilentBehindGateway => departures::behind_a_gateway(stage),
             Self::ZoneCutOff => departures::zone_cut_off(stage),
             Self::StarvedInAnOverload => heirs::starved_in_an_overload(stage),
+            Self::LongOverload => heirs::long_overload(stage),
             Self::BrokerFreeze => brokers::freeze(stage),
             Self::SilentBroker => silence::broker(stage, false),
             Self::SilentDoor => silence::broker(stage, true),
@@ -175,6 +180,7 @@ impl Scene {
             Self::Repair => repair::repair(stage),
             Self::RepairBesideSlowDisk => refill::beside_a_slow_disk(stage),
             Self::ZoneReturnsEmpty => refill::zone_returns_empty(stage),
+            Self::StorageJoins => refill::storage_joins(stage),
             Self::Overload => clients::overload(stage),
             Self::OverloadOnOneCore => clients::overload_on_one_core(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),

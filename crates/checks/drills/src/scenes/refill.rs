@@ -1,4 +1,4 @@
-//! How fast copies are made anew for a whole zone, and beside a slow disk.
+//! How fast copies are made anew for a whole zone, and beside a slow disk, and how soon new nodes are used.
 
 use std::fs;
 
@@ -95,4 +95,40 @@ pub fn beside_a_slow_disk(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let ratio = seconds[1].zip(seconds[0]).map(|(slow, sound)| slow / sound);
     figures.push(Figure::at_most("time for a byte, over that without", ratio, 1.3));
     Ok(figures)
+}
+
+/// Nine nodes in three racks get three more, after the lanes have had the time to gather on some of them.
+pub fn storage_joins(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const JOINS_AT: f64 = 40.0;
+    const APPENDED_BYTES: &str = "ledgerline_storage_appended_bytes_total";
+    let mut cluster = Cluster::lay_out_with(stage, 3, 12, "--racks 3 --threads 2")?;
+    let mut old = cluster.names(Role::Storage);
+    let new = old.split_off(9);
+    cluster.start_all_but(&Vec::from_iter(new.iter().map(String::as_str)))?;
+    let traffic = Traffic::lasting(stage, JOINS_AT as u64 + 62);
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(JOINS_AT);
+    new.iter().try_for_each(|name| cluster.start(name))?;
+    let [before, after] = [50.0, 60.0].map(|second| {
+        load.await_event(JOINS_AT + second);
+        cluster.metrics(Role::Storage)
+    });
+    let mean_of = |names: &[String]| {
+        let growth = |name: &String| Some(after.of(name, APPENDED_BYTES)? - before.of(name, APPENDED_BYTES)?);
+        names.iter().filter_map(growth).sum::<f64>() / names.len() as f64
+    };
+    let report = load.finish()?;
+    let (meanwhile, quiet) = (
+        report.publish_p99_ms(traffic.after(JOINS_AT as u64..JOINS_AT as u64 + 60)),
+        report.publish_p99_ms(traffic.quiet()),
+    );
+    let figures = [
+        Figure::at_least(
+            "a new node's load after a minute, over an old one's",
+            mean_of(&new) / mean_of(&old).max(1.0),
+            0.9,
+        ),
+        Figure::near_quiet("publish p99 meanwhile, ms", meanwhile, quiet, 1.5),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }

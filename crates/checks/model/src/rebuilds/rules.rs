@@ -44,7 +44,7 @@ pub fn rebuild(state: &State, surveyed: u8) -> Rebuilt {
     }
     for closed in shard.closed {
         let has = |(_, ledger, id): &&(u8, LedgerId, u64)| {
-            closed.ledgers.get(ledger).is_some_and(|end| *id < end.entries)
+            closed.ledgers.get(*ledger).is_some_and(|end| *id < end.entries)
         };
         rebuilt.closed[index(closed.id)] = Record {
             entries: PLACES.iter().filter(has).map(|(entry, ..)| entry).sum(),

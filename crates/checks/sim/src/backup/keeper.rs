@@ -8,7 +8,7 @@ use ledger::{ClusterId, ClusterSettings, ShardId, WallTime};
 use metadata_core::backup::Owners;
 use metadata_core::{MemoryStore, if_known, without_waiting};
 
-use super::state::{Backup, BeatUnderWay, Keeper, Restored, Step};
+use super::state::{Backup, BeatUnderWay, Keeper, LastBeat, Restored, Step};
 use crate::billing::Audit;
 use crate::check::{Promise, ensure, violated};
 use crate::clock::START;
@@ -24,7 +24,15 @@ impl World {
     pub fn on_backup_step(&mut self, step: Step) {
         let Some(mut backup) = self.backup.take_if(|backup| !backup.has_stopped) else { return };
         let goes_on = match step {
-            Step::Begin => self.begin_beat(&mut backup).is_some(),
+            Step::Begin => {
+                self.try_promotion(&mut backup);
+                self.perhaps_hold_uploads_up(&mut backup);
+                self.begin_beat(&mut backup).is_some()
+            }
+            Step::AskFar(beat, point) => {
+                self.ask_whether_far(&mut backup, beat, &point);
+                true
+            }
             Step::Reach(lane, step) => {
                 self.reach_lane(&mut backup, lane, step);
                 true
@@ -53,7 +61,7 @@ impl World {
         self.backup.iter_mut().for_each(|backup| backup.has_stopped = true);
     }
 
-    fn wall(&self) -> WallTime {
+    pub(super) fn wall(&self) -> WallTime {
         WallTime(START.0 + self.env.now().0 / 1000)
     }
 
@@ -91,8 +99,9 @@ impl World {
                 .collect(),
             told: self.told(),
         });
-        let step = beat::Step::Hold(backup.dice.any());
-        self.send_to_lanes(backup, step);
+        let (lanes, spoils) = (backup.beat.as_ref()?.lanes.clone(), self.first_unrecovered_spoil());
+        backup.last_beat = LastBeat { number: backup.dice.any(), lanes, spoils };
+        self.send_to_lanes(backup, beat::Step::Hold(backup.last_beat.number));
         Some(())
     }
 
@@ -134,6 +143,10 @@ impl World {
     fn end_beat(&mut self, backup: &mut Backup) -> Option<()> {
         let point = self.write_point(backup)?;
         note!(self.env, "a restore point is written: {point:?}");
+        if self.scenario.tuning.far_rack.is_some() {
+            let step = Step::AskFar(backup.last_beat.clone(), point.clone().into());
+            self.env.agenda.after(backup.dice.millis(0..=100), Event::Backup(step.into()));
+        }
         if backup.dice.chance(0.05) {
             probe::reached("backup: the keeper dies");
             return backup.keeper.take().map(drop);

@@ -1,5 +1,6 @@
 //! Backups, in the seeds that have both a bucket and a billing service.
 
+mod far;
 mod keeper;
 mod rehearsal;
 mod state;

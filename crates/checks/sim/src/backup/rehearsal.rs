@@ -47,6 +47,7 @@ impl World {
             is_crowded: false,
             ..self.scenario.clone()
         };
+        scenario.tuning.far_rack = None;
         let bucket = FaultyBucket::draw(&mut scenario, dice.fork());
         bucket.heal();
         bucket.objects.objects().clone_from(&self.env.checker.bucket.objects());

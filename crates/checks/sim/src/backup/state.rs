@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use backup::{Publisher, Series};
+use backup::{Point, Publisher, Series};
 use lane::beat::{self, Cuts};
 use ledger::catalogue_copy::Catalogue;
 use ledger::{ClosedGeneration, ClusterSettings, Key, Revision, ShardId, WallTime};
@@ -23,6 +23,20 @@ pub struct Backup {
     /// The time that the last point must reach.
     pub(super) wanted: WallTime,
     pub(super) has_stopped: bool,
+    pub(super) has_far_point: bool,
+    /// Whether one of the restored clusters comes from a far point.
+    pub(super) has_promoted: bool,
+    /// The [`LastBeat::spoils`] of the newest far point.
+    pub(super) spoils_at_far_point: usize,
+    pub(super) last_beat: LastBeat,
+}
+
+#[derive(Clone, Default)]
+pub struct LastBeat {
+    pub(super) number: u64,
+    pub(super) lanes: Vec<Caller>,
+    /// How many disks had gone bad and recovered when it began.
+    pub(super) spoils: usize,
 }
 
 pub(super) struct Keeper {
@@ -55,6 +69,8 @@ pub enum Step {
     Begin,
     Reach(Caller, beat::Step),
     End,
+    /// The lanes are asked whether the far rack has this point.
+    AskFar(LastBeat, Box<Point>),
 }
 
 impl Backup {
@@ -67,6 +83,10 @@ impl Backup {
             restored: Vec::new(),
             wanted: WallTime(0),
             has_stopped: false,
+            has_far_point: false,
+            has_promoted: false,
+            spoils_at_far_point: 0,
+            last_beat: Default::default(),
         }
     }
 }

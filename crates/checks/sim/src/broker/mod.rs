@@ -85,6 +85,10 @@ impl Broker {
             let mqtt = mqtt::Mqtt::new(&config, None);
             let kafka = kafka::Kafka::new(&config, None);
             let mut thread = Thread::new(Pulsar::alone(config, None, now).and(mqtt).and_also(kafka), wiring);
+            if scenario.tuning.far_rack.is_some() {
+                // Nothing takes this cluster's place. The mandate's own rules have a model of their own.
+                thread.handle(env, now, Input::Cluster(lane::Input::Mandate(ledger::WallTime(u64::MAX))));
+            }
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
         }

@@ -46,7 +46,7 @@ impl Checker {
         for (key, record) in records.filter(|(_, record)| record.archived.is_none()) {
             let entries = enclosed.get(&key).into_iter().flatten();
             let found = BTreeMap::from_iter(entries.map(|entry| ((entry.ledger, entry.id), &entry.payload)));
-            for (&ledger, extent) in &record.ledgers {
+            for (ledger, extent) in record.ledgers.iter() {
                 for entry in 0..extent.entries {
                     let found = found.get(&(ledger, entry)).copied();
                     ensure!(
@@ -70,7 +70,7 @@ impl Checker {
     pub(super) fn check_archived(&self, key: Key, record: &ClosedGeneration) {
         let Some(name) = record.archive_name(key.shard) else { return };
         let archive = Archive::new(self.bucket.clone(), Default::default());
-        for (&ledger, extent) in record.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::CONTENTS) {
+        for (ledger, extent) in record.ledgers.iter().filter(|(ledger, _)| *ledger != LedgerId::CONTENTS) {
             let lost = record.lost.get(&ledger).map_or(&[][..], Vec::as_slice);
             for entry in (0..extent.entries).filter(|entry| !lost.iter().any(|lost| lost.contains(entry))) {
                 let span =

@@ -177,15 +177,13 @@ impl Checker {
         let is_holder = |closed: &&ClosedGeneration| closed.holders().any(|holder| holder.node == seat.node);
         let held = lost.closed.get(&key).filter(is_holder);
         has_closed(&lost.reigns, key)
-            && held.is_none_or(|closed| closed.ledgers.keys().all(|ledger| kept.contains(ledger)))
+            && held.is_none_or(|closed| closed.ledgers.ids().all(|ledger| kept.contains(&ledger)))
     }
 
     /// Whether a restored record lists a ledger that the lost history had trimmed, and so rightly deleted.
     pub fn was_trimmed(&self, key: Key, ledger: LedgerId) -> bool {
         let lost = self.histories.lost_records.as_ref().filter(|lost| has_closed(&lost.reigns, key));
-        lost.is_some_and(|lost| {
-            lost.closed.get(&key).is_none_or(|truth| !truth.ledgers.contains_key(&ledger))
-        })
+        lost.is_some_and(|lost| lost.closed.get(&key).is_none_or(|truth| !truth.ledgers.contains(ledger)))
     }
 
     /// What a seat's word for a record can be held to. It may have vouched before the backup, and been released in
@@ -193,7 +191,7 @@ impl Checker {
     pub fn vouched_for(&self, key: Key, record: &ClosedGeneration, seat: usize) -> ClosedGeneration {
         let is_stale = self.histories.stale_vouches.get(&key).is_some_and(|seats| seats.contains(seat));
         let mut record = record.clone();
-        record.ledgers.retain(|&ledger, _| !is_stale && !self.was_trimmed(key, ledger));
+        record.ledgers.retain(|ledger, _| !is_stale && !self.was_trimmed(key, ledger));
         record
     }
 

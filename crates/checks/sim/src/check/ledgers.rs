@@ -134,6 +134,12 @@ impl Ledgers {
         self.synced.entry(node).or_default().push((now, bytes));
     }
 
+    /// Whether one of the node's disks, past or present, has made these bytes durable.
+    pub fn has_synced(&self, node: usize, bytes: &[u8]) -> bool {
+        let finder = Finder::new(bytes);
+        self.synced.get(&node).into_iter().flatten().any(|(_, synced)| finder.find(synced).is_some())
+    }
+
     pub fn note_append(&mut self, now: Step, broker: Incarnation, append: &Append) {
         let Append { shard, generation, tenure, .. } = *append;
         let reign = self.reign(shard, generation);

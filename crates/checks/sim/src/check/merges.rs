@@ -63,11 +63,11 @@ impl Checker {
         // An owner that has outlived a restore knows of trims and vouches that the store does not.
         if !self.predates_restore(swap.record.owner.incarnation) {
             let mut sums = BTreeMap::<_, u64>::new();
-            for (ledger, extent) in sources.iter().flat_map(|(_, source)| &source.ledgers) {
-                *sums.entry(*ledger).or_default() += extent.entries;
+            for (ledger, extent) in sources.iter().flat_map(|(_, source)| source.ledgers.iter()) {
+                *sums.entry(ledger).or_default() += extent.entries;
             }
             let mut own: BTreeMap<_, _> =
-                record.ledgers.iter().map(|(&ledger, it)| (ledger, it.entries)).collect();
+                record.ledgers.iter().map(|(ledger, it)| (ledger, it.entries)).collect();
             sums.remove(&LedgerId::INDEX);
             own.remove(&LedgerId::INDEX);
             ensure!(own == sums, NeverLost, "{key} has {own:?}, and stands for {sums:?}");
@@ -93,7 +93,7 @@ impl Checker {
         let mut ledgers = BTreeMap::<LedgerId, Merged>::new();
         for source in draft.sources() {
             let from = Key { generation: source.id, tenure: source.tenure, ..key };
-            for (&ledger, extent) in source.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::INDEX) {
+            for (ledger, extent) in source.ledgers.iter().filter(|(ledger, _)| *ledger != LedgerId::INDEX) {
                 let merged = ledgers.entry(ledger).or_default();
                 merged
                     .entries
@@ -109,7 +109,7 @@ impl Checker {
         }
         let page_of =
             |number| Some(page::encode(ledgers.get(&LedgerId(number as u32)).map_or(&[], |it| &it.parts)));
-        let entries = (0..draft.ledgers[&LedgerId::INDEX].entries).map(page_of).collect();
+        let entries = (0..draft.ledgers.get(LedgerId::INDEX).unwrap().entries).map(page_of).collect();
         ledgers.insert(LedgerId::INDEX, Merged { entries, parts: Vec::new() });
         self.volumes.0.insert(key, ledgers);
     }

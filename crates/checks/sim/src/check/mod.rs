@@ -448,6 +448,10 @@ impl Checker {
         written.map(|written| &written.payload)
     }
 
+    pub fn was_synced_by(&self, node: usize, key: Key, ledger: LedgerId, entry: EntryId) -> bool {
+        self.written(key, ledger, entry).is_some_and(|payload| self.ledgers.has_synced(node, &payload.bytes))
+    }
+
     pub fn entries_logged_in(&self, topic: usize) -> usize {
         self.topics[topic].log.len()
     }

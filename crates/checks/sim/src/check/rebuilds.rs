@@ -85,7 +85,7 @@ impl Checker {
         for (key, mut closed) in self.closed.clone().into_iter().filter(is_earlier) {
             // A rebuild that undoes a merge lists the volume's entries under its parts.
             let stands_for = closed.stands_for();
-            let in_parts = |ledger: &LedgerId| -> u64 {
+            let in_parts = |ledger: LedgerId| -> u64 {
                 let is_part = |part: &&ledger::ClosedGeneration| {
                     stands_for.contains(part.stands_for().start()) && stands_for.contains(&part.last())
                 };
@@ -93,13 +93,13 @@ impl Checker {
                 parts.filter_map(|part| part.ledgers.get(ledger)).map(|extent| extent.entries).sum()
             };
             closed.ledgers.retain(|ledger, extent| {
-                rebuilt.get(&key).is_none_or(|it| !it.ledgers.contains_key(ledger))
+                rebuilt.get(&key).is_none_or(|it| !it.ledgers.contains(ledger))
                     && in_parts(ledger) != extent.entries
             });
-            for (&ledger, &extent) in &closed.ledgers {
+            for (ledger, extent) in closed.ledgers.iter() {
                 self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
             }
-            let (ledgers, epoch) = (closed.ledgers.keys().copied().collect(), Default::default());
+            let (ledgers, epoch) = (closed.ledgers.ids().collect(), Default::default());
             self.on_trim(&Trim {
                 shard: open.shard,
                 epoch,
@@ -121,9 +121,9 @@ impl Checker {
                 NeverLost,
                 "the rebuild forgets that {key} is in the bucket"
             );
-            for (ledger, extent) in &closed.ledgers {
+            for (ledger, extent) in closed.ledgers.iter() {
                 let before = self.closed.get(key).and_then(|closed| closed.ledgers.get(ledger));
-                let before = before.or(self.rebuilds.trimmed_early.get(&(open, *key, *ledger)));
+                let before = before.or(self.rebuilds.trimmed_early.get(&(open, *key, ledger)).copied());
                 ensure!(
                     before == Some(extent),
                     RightAnswer,

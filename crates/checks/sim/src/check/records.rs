@@ -48,7 +48,7 @@ impl Checker {
         }
         let has_strayed = self.has_strayed(swap.shard);
         if !has_strayed || self.follows_given_up_history(self.ledgers.key(swap.shard, generation)) {
-            for (&ledger, &extent) in swap.closed.iter().flat_map(|closed| &closed.ledgers) {
+            for (ledger, extent) in swap.closed.iter().flat_map(|closed| closed.ledgers.iter()) {
                 if has_strayed {
                     probe::reached("restore: a generation after the given-up ones is closed");
                 }
@@ -60,7 +60,7 @@ impl Checker {
         }
         self.close_feed(swap, generation);
         for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !topic.is_forgotten) {
-            let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
+            let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(topic.ledger?));
             topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));
         }
         let successor = swap.record.open.as_ref().map(|open| open.tenure);
@@ -70,7 +70,7 @@ impl Checker {
     }
 
     fn note_recovery(&mut self, shard: ShardId, closed: &ClosedGeneration) {
-        let last = closed.ledgers.get(&LedgerId::STATE).and_then(|extent| extent.entries.checked_sub(1));
+        let last = closed.ledgers.get(LedgerId::STATE).and_then(|extent| extent.entries.checked_sub(1));
         let last = last.map(|entry| Position { generation: closed.id, entry });
         let written = last.and_then(|position| self.ledgers.written((shard, LedgerId::STATE), position));
         let state_written_at = written.map_or(0, |written| written.at);
@@ -85,7 +85,7 @@ impl Checker {
         let counts = self.counts(key);
         let closed = self.closed.get_mut(&key).expect("a trim that writes has a record");
         let generations = closed.stands_for();
-        closed.ledgers.retain(|ledger, _| !trim.ledgers.contains(ledger));
+        closed.ledgers.remove(&trim.ledgers);
         if closed.ledgers.is_empty() {
             self.closed.remove(&key);
         }
@@ -228,7 +228,7 @@ impl Checker {
                     of == *key || (closed.stands_for().contains(&of.generation) && self.has_opened(*of))
                 })
             };
-            closed.ledgers.keys().any(|&ledger| ledger.is_topic() && !is_compacted(ledger))
+            closed.ledgers.ids().any(|ledger| ledger.is_topic() && !is_compacted(ledger))
         };
         let closed = self.closed.iter().find(has_messages).map(|(key, _)| key.to_string());
         let keeper = closed.or_else(|| Some(self.topics.iter().find(is_open)?.name.clone()))?;
@@ -285,7 +285,7 @@ impl Checker {
         let held =
             self.closed.get(key).filter(|closed| closed.holders().any(|holder| holder.node == node.name()));
         if let Some(ledger) =
-            held.and_then(|closed| closed.ledgers.keys().find(|ledger| !kept.contains(ledger)))
+            held.and_then(|closed| closed.ledgers.ids().find(|ledger| !kept.contains(ledger)))
         {
             violated!(Durable, "{node} deletes ledger {ledger} of {key}, which it is a holder of");
         }

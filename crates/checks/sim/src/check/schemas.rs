@@ -14,7 +14,7 @@ use records::TopicName;
 use super::answers::Line;
 use super::{Checker, Label, ensure};
 use crate::changes::run_now;
-use crate::metadata::is_under_curfew;
+use crate::metadata::is_under_freeze;
 use crate::mirrors::Mirrors;
 use crate::network::Socket;
 
@@ -95,7 +95,7 @@ impl Checker {
             ensure!(
                 version.is_some()
                     && (found.as_ref().is_ok_and(|(_, it)| it.definition == shape.schema().data)
-                        || (self.has_restored() && is_under_curfew(store))),
+                        || (self.has_restored() && is_under_freeze(store))),
                 RightAnswer,
                 "{name} delivers a message of {shape:?} under version {version:?}, which is {found:?}"
             );

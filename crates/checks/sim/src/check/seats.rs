@@ -68,6 +68,16 @@ impl Checker {
             Reply::Appended(reply) => word.on_appended(socket, reply),
             Reply::FencedPart(part) => self.check_fenced(word, part),
             Reply::Read(results) => results.iter().for_each(|result| self.check_read(word, socket, result)),
+            Reply::Scanned(answer) => {
+                for ledger::Entry { ledger, id, payload } in &answer.entries {
+                    ensure!(
+                        self.written(answer.key, *ledger, *id) == Some(payload),
+                        RightAnswer,
+                        "a scan returns other bytes than were written as entry {id} of ledger {ledger} of {}",
+                        answer.key
+                    );
+                }
+            }
             _ => {}
         }
     }

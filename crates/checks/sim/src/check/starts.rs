@@ -32,7 +32,7 @@ impl Checker {
     fn saved_records(&self, shard: ShardId) -> Vec<(LedgerId, Record)> {
         let closed = self.closed().iter().filter(|(key, _)| key.shard == shard);
         let closed =
-            closed.map(|(&key, it)| (key, it.ledgers.get(&LedgerId::STATE).map_or(0, |it| it.entries)));
+            closed.map(|(&key, it)| (key, it.ledgers.get(LedgerId::STATE).map_or(0, |it| it.entries)));
         let entries = closed.chain([(self.open_generation(shard), u64::MAX)]).flat_map(|(key, entries)| {
             (0..entries).map_while(move |entry| self.written(key, LedgerId::STATE, entry))
         });

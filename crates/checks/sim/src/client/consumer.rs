@@ -36,12 +36,12 @@ pub struct ConsumerPlan {
     pub is_of_feed: bool,
     /// The schema with which it reads.
     pub shape: Option<Shape>,
-    pub habits: Habits,
+    pub client_quirks: ClientQuirks,
 }
 
 /// Chances: the first three for each ack, the others at each tick.
 #[derive(Clone, Copy, Debug)]
-pub struct Habits {
+pub struct ClientQuirks {
     pub receipt: f64,
     pub cumulative: f64,
     pub partial: f64,
@@ -90,7 +90,7 @@ pub struct Consumer {
     is_winding_down: bool,
 }
 
-impl Habits {
+impl ClientQuirks {
     pub const DILIGENT: Self = Self {
         receipt: 1.0,
         cumulative: 0.0,
@@ -131,12 +131,12 @@ impl Consumer {
     pub fn make_forgetful(&mut self) {
         if self.plan.subscription.is_none() {
             self.plan.is_forgetful = true;
-            self.plan.habits.seek = 0.0;
+            self.plan.client_quirks.seek = 0.0;
         }
     }
 
     pub fn wind_down(&mut self) {
-        self.plan.habits = Habits::DILIGENT;
+        self.plan.client_quirks = ClientQuirks::DILIGENT;
         self.plan.queue_size = self.plan.queue_size.max(50);
         self.is_winding_down = true;
     }
@@ -284,7 +284,7 @@ impl Consumer {
         if session.links.kind == Kind::Java && (id.ledger, id.entry) <= self.acked_through {
             self.chunk_dropped_below = Some(self.acked_through);
         }
-        if self.plan.subscription.is_some() && session.dice.chance(self.plan.habits.skip) {
+        if self.plan.subscription.is_some() && session.dice.chance(self.plan.client_quirks.skip) {
             let ids = vec![AckId::new(id.ledger, id.entry)];
             session.send(Ack { consumer_id: session.id, ids, ..Default::default() });
         }
@@ -292,49 +292,52 @@ impl Consumer {
     }
 
     pub(super) fn tick(&mut self, session: &mut Session) -> Wish {
-        let (habits, consumer_id) = (self.plan.habits, session.id);
+        let (client_quirks, consumer_id) = (self.plan.client_quirks, session.id);
         if self.is_seeking {
             return Wish::Stay;
         }
-        if session.dice.chance(habits.work) {
+        if session.dice.chance(client_quirks.work) {
             self.work(session);
         }
-        if session.dice.chance(habits.redeliver) || (self.is_winding_down && !self.neglected.is_empty()) {
+        if session.dice.chance(client_quirks.redeliver)
+            || (self.is_winding_down && !self.neglected.is_empty())
+        {
             self.ask_again(session);
         }
-        if session.dice.chance(habits.last_message_id) {
+        if session.dice.chance(client_quirks.last_message_id) {
             let request_id = session.request_id();
             session.send(GetLastMessageId { consumer_id, request_id });
         }
         if let Some(old) = self
             .bookmark
-            .filter(|_| self.plan.subscription.is_some() && session.dice.chance(habits.stale_ack))
+            .filter(|_| self.plan.subscription.is_some() && session.dice.chance(client_quirks.stale_ack))
         {
             probe::reached("client: acks an old delivery");
             let (ids, request_id) = (vec![Held { unacked: 0, ..old }.ack_id()], Some(session.request_id()));
             session.send(Ack { consumer_id, ids, request_id, ..Default::default() });
         }
-        if let Some(bookmark) = self.bookmark.filter(|_| session.dice.chance(habits.seek)) {
+        if let Some(bookmark) = self.bookmark.filter(|_| session.dice.chance(client_quirks.seek)) {
             self.seek(session, bookmark);
-        } else if self.plan.may_unsubscribe && session.dice.chance(habits.seek / 2.0) {
+        } else if self.plan.may_unsubscribe && session.dice.chance(client_quirks.seek / 2.0) {
             let (request_id, force) = (session.request_id(), session.dice.chance(0.5));
             session.send(Unsubscribe { consumer_id, request_id, force });
             self.is_seeking = true;
         }
-        if session.dice.chance(habits.restlessness) { Wish::Reattach } else { Wish::Stay }
+        if session.dice.chance(client_quirks.restlessness) { Wish::Reattach } else { Wish::Stay }
     }
 
     /// Takes what is queued, and acks most of it in one command.
     fn work(&mut self, session: &mut Session) {
-        let habits = self.plan.habits;
+        let client_quirks = self.plan.client_quirks;
         let is_reader = self.plan.subscription.is_none();
-        let is_cumulative = is_reader || (self.is_ordered() && session.dice.chance(habits.cumulative));
+        let is_cumulative = is_reader || (self.is_ordered() && session.dice.chance(client_quirks.cumulative));
         let mut ids = Vec::new();
         let mut permits = 0;
         while let Some(mut held) = self.queue.pop_front() {
             permits += held.unacked.count_ones();
-            if is_reader || !session.dice.chance(habits.skip) {
-                held.unacked &= if session.dice.chance(habits.partial) { session.dice.any() } else { 0 };
+            if is_reader || !session.dice.chance(client_quirks.skip) {
+                held.unacked &=
+                    if session.dice.chance(client_quirks.partial) { session.dice.any() } else { 0 };
                 ids.push(held.ack_id());
             }
             if held.unacked != 0 && !is_reader {
@@ -350,7 +353,7 @@ impl Consumer {
         if !ids.is_empty() {
             let ack_type = if is_cumulative { AckType::Cumulative } else { AckType::Individual }.into();
             let request_id =
-                (!is_reader && session.dice.chance(habits.receipt)).then(|| session.request_id());
+                (!is_reader && session.dice.chance(client_quirks.receipt)).then(|| session.request_id());
             session.send(Ack { consumer_id: session.id, ack_type, ids, request_id, ..Default::default() });
         }
         self.refund(session, permits);

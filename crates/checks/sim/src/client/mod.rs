@@ -14,7 +14,7 @@ use pulsar_wire::{
     ServerError,
 };
 
-pub use self::consumer::{Consumer, ConsumerPlan, Habits};
+pub use self::consumer::{ClientQuirks, Consumer, ConsumerPlan};
 pub use self::kind::Kind;
 pub use self::links::{Links, request_of};
 pub use self::producer::{Numbering, Producer, ProducerPlan};

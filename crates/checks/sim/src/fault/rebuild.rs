@@ -20,7 +20,7 @@ use crate::check::{ensure, violated};
 use crate::disk::Disk;
 use crate::env::Event;
 use crate::host::Host;
-use crate::metadata::{catalogue_of, is_under_curfew};
+use crate::metadata::{catalogue_of, is_under_freeze};
 use crate::network::Cut;
 use crate::trace::note;
 use crate::world::World;
@@ -70,7 +70,7 @@ impl World {
         let Some(version) = if_known(roll_call::version(store)) else { return };
         // The copy may be what a restored store must get back.
         if self.scenario.restores_metadata()
-            && (is_under_curfew(store) || self.env.checker.predates_restore(seat.incarnation))
+            && (is_under_freeze(store) || self.env.checker.predates_restore(seat.incarnation))
         {
             return;
         }

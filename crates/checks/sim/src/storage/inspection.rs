@@ -1,6 +1,6 @@
 //! What a disk would hold if its power failed now: a node is started on a copy, and asked to read.
 
-use ledger::protocol::{Class, Hello, Read, ReadId, Reply, Request, Span, VERSION};
+use ledger::protocol::{Class, Gather, Hello, Read, ReadId, Reply, Request, Span, VERSION};
 use ledger::{ClusterId, DiskId, EntryId, Incarnation, Key, LedgerId, NodeName, Payload, Time};
 use storage_engine::{ConnectionId, Node, Output, Settings, Setup};
 
@@ -38,11 +38,15 @@ impl Inspection {
     pub fn read(&mut self, key: Key, ledger: LedgerId, entry: EntryId) -> Vec<Payload> {
         let span =
             Span { generation: key.generation, ledger, entries: entry..EntryId::MAX, bytes_max: u32::MAX };
-        self.node.handle(
-            Time(0),
-            INSPECTOR,
-            Request::Read(vec![Read { id: ReadId(0), shard: key.shard, tenure: key.tenure, span }]),
-        );
+        self.ask(Request::Read(vec![Read { id: ReadId(0), shard: key.shard, tenure: key.tenure, span }]))
+    }
+
+    pub fn gather(&mut self, gather: Gather) -> Vec<Payload> {
+        self.ask(Request::Gather(vec![gather]))
+    }
+
+    fn ask(&mut self, request: Request) -> Vec<Payload> {
+        self.node.handle(Time(0), INSPECTOR, request);
         loop {
             match self.node.poll().expect("a read is answered") {
                 Output::Reply(_, Reply::Read(mut results)) => return results.remove(0).payloads,

@@ -57,6 +57,8 @@ pub struct Storage {
     pub disk: Disk,
     /// How fast the disk writes. Each queue of jobs is a flow.
     pub pipe: Pipe,
+    /// How many it has read.
+    pub pings: usize,
     /// How much longer each job takes that writes anything.
     pub write_time: Duration,
     /// An old copy of the disk, which a careless operator may restore.
@@ -94,6 +96,7 @@ impl Storage {
             clock,
             disk: Disk::default(),
             pipe: Pipe::default(),
+            pings: 0,
             write_time: Duration::ZERO,
             backup: None,
             job_micros_max,
@@ -248,6 +251,7 @@ impl Storage {
                 Some(packet) if socket.is_caller() => process.reconciling.on_packet(env, now, socket, packet),
                 Some(Packet::Open) => drop(process.sockets.insert(socket)),
                 Some(Packet::Request(request)) => {
+                    self.pings += usize::from(matches!(request, Request::Ping));
                     process.word.on_request(socket, &request);
                     process.node.handle(now, connection, request);
                 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::protocol::{Class, Hello, Read, Reply, Request, VERSION};
+use ledger::protocol::{Class, Hello, Reply, Request, VERSION};
 use ledger::reconcile::News;
 use ledger::{ClusterId, Incarnation, Key, NodeName, Seat, Time};
 use storage_engine::reconciler::{Input, Output, Progress, Reconciler};
@@ -87,6 +87,10 @@ impl Reconciling {
                 *heard_at = env.now();
                 self.handle(now, Input::Read(results));
             }
+            (Packet::Reply(Reply::Scanned(answer)), Some((_, (_, heard_at)))) => {
+                *heard_at = env.now();
+                self.handle(now, Input::Scanned(answer));
+            }
             (Packet::Closed, Some((node, _))) => {
                 let node = node.clone();
                 self.links.remove(&node);
@@ -164,7 +168,8 @@ impl Reconciling {
                     self.tasks.insert(MaintenanceId(self.tasks_begun), task.key());
                     node.maintain(MaintenanceId(self.tasks_begun), task);
                 }
-                Output::Read(source, reads) => self.read(env, source, reads),
+                Output::Read(source, reads) => self.read(env, source, Request::Read(reads)),
+                Output::Scan(source, scan) => self.read(env, source, Request::Scan(scan)),
             }
         }
         let deadline = clock.when(self.reconciler.deadline()).max(env.now() + Duration::from_micros(20));
@@ -172,7 +177,7 @@ impl Reconciling {
         true
     }
 
-    fn read(&mut self, env: &mut Env, source: NodeName, reads: Vec<Read>) {
+    fn read(&mut self, env: &mut Env, source: NodeName, request: Request) {
         if let Some(&(socket, _)) =
             self.links.get(&source).filter(|link| env.now() - link.1 > LINK_DEAD_AFTER)
         {
@@ -186,6 +191,6 @@ impl Reconciling {
             env.send(socket, Packet::Request(Request::Hello(hello)));
             (socket, env.now())
         });
-        env.send(socket, Packet::Request(Request::Read(reads)));
+        env.send(socket, Packet::Request(request));
     }
 }

@@ -125,6 +125,8 @@ impl Aside {
         let linked = lanes.iter().map(|lane| lane.storage_nodes_up).min().unwrap_or(0);
         if let Some(reason) = lanes.iter().find_map(|lane| lane.unreadable.as_ref()) {
             Some(format!("this build could not read a shard. When it tried, {reason}"))
+        } else if lanes.iter().any(|lane| lane.lacks_mandate) {
+            Some("waiting for the bucket to say that no other site has been promoted".into())
         } else if self.brokers.is_following && !self.brokers.is_registered {
             Some("not registered in etcd".into())
         } else if linked < self.ack_quorum {
@@ -204,6 +206,8 @@ impl Aside {
     }
 
     fn is_cut_off(&self, own: &Own) -> bool {
-        own.lanes.iter().any(|lane| lane.storage_nodes_up < self.ack_quorum || lane.lacks_time)
+        own.lanes
+            .iter()
+            .any(|lane| lane.storage_nodes_up < self.ack_quorum || lane.lacks_time || lane.lacks_mandate)
     }
 }

@@ -169,6 +169,15 @@ fn a_broker_stands_aside_however_seldom_its_barred_client_looks_it_up() {
 }
 
 #[test]
+fn two_lookups_are_enough_however_they_fall_among_the_looks_and_one_is_not() {
+    assert_eq!(
+        World { is_sent_clients: |it| matches!(it, 19..=21 | 38..=40), ..FIREWALL }.changes()[..1],
+        [40]
+    );
+    assert!(World { is_sent_clients: |it| matches!(it, 19..=21 | 23), ..FIREWALL }.changes().is_empty());
+}
+
+#[test]
 fn lookups_alone_move_no_idle_client_and_no_broker_that_is_needed() {
     assert!(World { has_idle_clients: true, ..FIREWALL }.changes().is_empty());
     assert_eq!(World { can_be_spared: |it| (10..50).contains(&it), ..FIREWALL }.changes(), [10, 50]);

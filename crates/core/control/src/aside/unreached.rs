@@ -19,9 +19,11 @@ use super::vantage::{Findings, LOOK_EVERY, Vantage};
 
 /// Any client of which an heir still speaks was sent after the last one came.
 const QUIET: Duration = lane::REFERRAL_LASTS.saturating_add(LOOK_EVERY);
-/// At so many looks a client must be missing. One lookup shows in four at most. Only a client that arrives ends the count:
-/// one that backs off, and whose calls time out, looks up less than once a minute.
-const MISSES: u32 = 7;
+/// One lookup shows in so many looks, or in one fewer, by how it falls among them.
+const LOOKS_PER_LOOKUP: u32 = 4;
+/// At so many looks a client must be missing, which takes two lookups. Only a client that arrives ends the count: one that
+/// backs off, and whose calls time out, looks up less than once a minute.
+const MISSES: u32 = 2 * LOOKS_PER_LOOKUP - 1;
 /// An heir shows that it can be reached by a client that it has heard within this time.
 const HEARD_WITHIN: Duration = Duration::from_secs(60);
 /// After so many looks without an heir, the broker is needed after all.
@@ -94,6 +96,8 @@ impl Unreached {
                 let is_sent_clients =
                     found.heirs.iter().chain([own]).any(|it| it.referred_to.contains(&own.name));
                 if !is_sent_clients && !probe::planted(Bug::IdleIsUnreached) {
+                    // Two lookups that both showed in fewer would otherwise not add up.
+                    *misses += u32::from(*misses == LOOKS_PER_LOOKUP - 1);
                     return false;
                 }
                 *misses += 1;

@@ -28,6 +28,9 @@ pub struct Welcome {
     pub health: Health,
     /// The port at which it serves devices, if it does.
     pub mqtt_port: Option<u16>,
+    /// Whether it lists this gateway among its proxies, so that a relay may name its client by the PROXY protocol.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub takes_header: bool,
 }
 
 /// How a broker is, by its own word, from worst to best.

@@ -59,6 +59,8 @@ pub struct Plan {
     pub offered: BTreeMap<u16, Vec<SocketAddr>>,
     /// A connection along any other route must be ended.
     pub kept: BTreeSet<Route>,
+    /// The addresses at which a relay names its client by the PROXY protocol.
+    pub announced_to: BTreeSet<SocketAddr>,
 }
 
 /// A broker's answer to a check.
@@ -175,6 +177,9 @@ impl Gateway {
             let mut add = |port: Option<u16>, onward: Option<u16>, is_offered: bool| {
                 let Some((port, onward)) = port.zip(onward) else { return };
                 plan.kept.insert((port, SocketAddr::new(address, onward)));
+                if welcome.takes_header && onward != broker.record.http_port {
+                    plan.announced_to.insert(SocketAddr::new(address, onward));
+                }
                 if is_offered {
                     plan.offered.entry(port).or_default().push(SocketAddr::new(address, onward));
                 }

@@ -34,7 +34,8 @@ fn shard(shard: u32, owner: u8) -> Change {
 }
 
 fn answer(gateway: &mut Gateway, number: u8, health: Health) {
-    let welcome = Welcome { broker: Incarnation(number.into()), health, mqtt_port: Some(18) };
+    let welcome =
+        Welcome { broker: Incarnation(number.into()), health, mqtt_port: Some(18), takes_header: false };
     gateway.on_check(welcome.broker, Some(Answer { address: [10, 0, 0, number].into(), welcome }));
 }
 
@@ -120,7 +121,8 @@ fn without_a_takeover_clients_are_let_go_only_late_and_only_if_another_broker_is
 fn no_client_goes_to_a_run_that_does_not_know_the_gateway() {
     let mut gateway = unchecked(101..105);
     answer(&mut gateway, 2, Health::Ready);
-    let welcome = Welcome { broker: Incarnation(7), health: Health::Ready, mqtt_port: None };
+    let welcome =
+        Welcome { broker: Incarnation(7), health: Health::Ready, mqtt_port: None, takes_header: false };
     gateway.on_check(Incarnation(1), Some(Answer { address: [10, 0, 0, 1].into(), welcome }));
     assert_eq!((gateway.has_heard_enough(), kept(&gateway, 1)), (false, vec![]));
     miss(&mut gateway, 1, MISSES_OF_DEATH);

@@ -29,9 +29,11 @@ pub struct Incoming {
     count: u32,
     /// The latest of its records' times, if any has one.
     time: Option<u64>,
-    /// Its producer's ID and epoch and its first sequence number, if that producer is idempotent.
-    numbers: Option<(i64, u16, u32)>,
+    numbers: Option<Numbers>,
 }
+
+/// A producer's ID and epoch, and a batch's first sequence number.
+pub type Numbers = (i64, u16, u32);
 
 impl Incoming {
     /// Converts what a request has for one partition. `room` is what its batches may still take uncompressed, and
@@ -101,6 +103,11 @@ impl Incoming {
     /// What it takes in memory.
     pub fn bytes(&self) -> usize {
         self.payload.len()
+    }
+
+    /// What a resend of it has too, if its producer is idempotent.
+    pub fn numbers(&self) -> Option<Numbers> {
+        self.numbers
     }
 
     /// Whether its resends can be recognised.

@@ -1,7 +1,8 @@
 //! Metadata: which lanes there are, and which of them serves each partition.
 //!
 //! A client that is sent to a dead broker backs off for seconds, so the answer is held while a shard changes hands. And a
-//! topic is called unknown only by the catalogue: clients drop what they have queued for such a topic.
+//! topic is called unknown only by the catalogue: clients drop what they have queued for such a topic. While the catalogue
+//! does not answer, a topic's owner must vouch that it is plain: producers keep the partition that they have chosen for a record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use kafka_protocol::protocol::StrBytes;
 use lane::Lane;
 use ledger::Time;
+use probe::Bug;
 use records::TopicName;
 use records::catalogue::{Admission, Answer, Question, Refusal, Selection};
 use security::Right;
@@ -41,6 +43,8 @@ enum Step {
     MayCreate,
     /// To list it, as a plain topic.
     Lists,
+    /// It has not said whether the topic exists, and the topic's owner has until then.
+    Owner(Time),
 }
 
 pub struct Metadata {
@@ -125,16 +129,25 @@ impl Metadata {
             (Step::MayCreate, Some(Answer::Partitions(0))) => {
                 (Question::Admit(Admission::plain(path)), Step::Lists)
             }
-            (_, answer) => {
+            (Step::Exists, None)
+                if cx.lane.partitions_for_sure(&path) == Some(0)
+                    && !probe::planted(Bug::AnyNameIsAPlainTopic) =>
+            {
+                let number = cx.ask_owner(session.client, topic.clone());
+                return drop(self.asked.insert(number, (name, topic, Step::Owner(cx.now() + OWNER_WAIT.0))));
+            }
+            (step, answer) => {
+                let may_exist = matches!(step, Step::Exists);
                 let count = match answer {
                     Some(Answer::Partitions(count)) => Ok(count),
                     Some(Answer::Admitted { .. }) => Ok(0),
                     Some(Answer::Refused(refusal @ (Refusal::NotFound(_) | Refusal::OverLimit(_)))) => {
                         Err((&refusal).into())
                     }
-                    Some(_) => Err(Code::LeaderNotAvailable.into()),
                     // Topics that exist go on working while the metadata store is away.
-                    None => cx.lane.partitions_for_sure(&path).ok_or(Code::LeaderNotAvailable.into()),
+                    None if may_exist && let Some(count) = cx.lane.partitions_for_sure(&path) => Ok(count),
+                    // Hanging up would leave a new member on librdkafka waiting for five minutes.
+                    _ => Err(Code::LeaderNotAvailable.into()),
                 };
                 return drop(self.known.insert(name, count.map(|count| (topic, count))));
             }
@@ -149,6 +162,12 @@ impl Metadata {
                 self.on_answer(asked, answer, session, cx);
             }
         }
+        let now = cx.now();
+        let late =
+            self.asked.extract_if(.., |_, (.., step)| matches!(*step, Step::Owner(until) if until <= now));
+        for (_, unanswered) in Vec::from_iter(late) {
+            self.on_answer(unanswered, None, session, cx);
+        }
         while self.asked.len() < QUESTIONS_MAX
             && let Some((name, topic)) = self.unasked.pop()
         {
@@ -156,9 +175,15 @@ impl Metadata {
             self.asked.insert(cx.ask(session.client, question), (name, topic, Step::Exists));
         }
         if !self.asked.is_empty() && cx.is_overdue(&mut self.catalogue_deadline, CATALOGUE_WAIT) {
-            let asked = std::mem::take(&mut self.asked).into_values().map(|(name, topic, _)| (name, topic));
-            for (name, topic) in Vec::from_iter(asked.chain(self.unasked.drain(..))) {
-                self.on_answer((name, topic, Step::Lists), None, session, cx);
+            let unasked = self.unasked.drain(..).map(|(name, topic)| (name, topic, Step::Exists));
+            let asked = self.asked.extract_if(.., |_, (.., step)| !matches!(step, Step::Owner(_)));
+            for unanswered in Vec::from_iter(asked.map(|(_, asked)| asked).chain(unasked)) {
+                self.on_answer(unanswered, None, session, cx);
+            }
+        }
+        for (.., step) in self.asked.values() {
+            if let Step::Owner(until) = *step {
+                cx.wake_at = cx.wake_at.min(until);
             }
         }
         self.asked.is_empty()

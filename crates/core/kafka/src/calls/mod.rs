@@ -2,8 +2,8 @@
 
 mod fetch;
 mod greeting;
-mod list_offsets;
 mod metadata;
+mod places;
 mod produce;
 
 use kafka_protocol::messages::ApiKey;
@@ -27,7 +27,8 @@ pub fn begin(
     Ok(match key {
         ApiKey::Metadata => Box::new(metadata::Metadata::begin(head, frame.decode()?, session, cx)),
         ApiKey::Fetch => Box::new(fetch::Fetch::begin(head, frame.decode()?, session, cx)),
-        ApiKey::ListOffsets => Box::new(list_offsets::ListOffsets::begin(head, frame.decode()?, session, cx)),
+        ApiKey::ListOffsets => Box::new(places::list_offsets(head, frame.decode()?, session, cx)),
+        ApiKey::DeleteRecords => Box::new(places::delete_records(head, frame.decode()?, session, cx)),
         ApiKey::InitProducerId => Box::new(Some(produce::give_id(head, &frame.decode()?, cx))),
         ApiKey::CreateTopics
         | ApiKey::CreatePartitions

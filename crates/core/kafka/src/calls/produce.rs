@@ -90,7 +90,7 @@ impl Call for Produce {
                     session.give_up_on(&(name.as_str().into(), *partition), cx);
                 }
                 *batch = Batch::Done(
-                    session.outcomes.remove(ticket).expect("an inlet that ends answers for its batches"),
+                    session.outcomes.remove(ticket).expect("a publisher that ends answers for its batches"),
                 );
             }
         }

@@ -2,11 +2,13 @@
 //!
 //! **The subscription that holds a group's messages is never ahead of its offset.** So a first commit, or one that goes
 //! back, waits until the topic's owner has saved a hold from there. Any other is followed only after it is durable.
+//!
+//! Most clients commit only where they have had a record. So a commit also has the group's other partitions held, whole.
 
+use std::collections::BTreeSet;
 use std::task::{Poll, ready};
 
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
@@ -15,9 +17,11 @@ use ledger::Time;
 use probe::Bug;
 use records::catalogue::{Answer, Question, Refusal};
 use security::Right;
+use topics::admin::Mark;
 use topics::groups::{Followed, Hold, Serial};
 use topics::stored::{self, GroupPartition, GroupRecord};
 
+use super::assignment;
 use super::visit::{Answers, AtHome, Errand, PATIENCE, code_of};
 use crate::frame::Head;
 use crate::homes::follows::letter;
@@ -39,14 +43,16 @@ struct Item {
 enum Wait {
     /// For the owner's answer to the question with this number.
     Hold(u64),
-    /// For the catalogue to say whether the topic exists, since its shard does not have it.
-    Catalogue(u64),
+    /// For the catalogue to say whether the topic exists, since its shard did not have it at this mark.
+    Catalogue(u64, Mark),
+    /// For the owner to have made it.
+    Creation(u64),
     Nothing,
 }
 
 pub struct Commit {
     request: OffsetCommitRequest,
-    /// In the request's order, once it has begun.
+    /// In the request's order, once it has begun. The partitions that are only to be held follow.
     items: Option<Vec<Result<Item, Code>>>,
     is_written: bool,
     deadline: Option<Time>,
@@ -70,22 +76,41 @@ impl Commit {
         if let Phase::Assigning(_) = membership.phase() { Err(Code::RebalanceInProgress) } else { Ok(()) }
     }
 
+    /// The group's partitions that neither have an offset nor are to get one now.
+    fn unheld(&self, at: &mut AtHome) -> BTreeSet<GroupPartition> {
+        let group = at.group();
+        let saved = group.membership.group();
+        if group.held_generation == Some(saved.generation) || probe::planted(Bug::QuietPartitionIsNotHeld) {
+            return BTreeSet::new();
+        }
+        let mut unheld = BTreeSet::from_iter(assignment::partitions_of(saved));
+        at.commits(|commits| unheld.retain(|it| !commits.contains_key(it)));
+        self.asked().for_each(|(partition, ..)| _ = unheld.remove(&partition));
+        unheld
+    }
+
+    /// Each partition of the request, with its offset and its metadata.
+    fn asked(&self) -> impl Iterator<Item = (GroupPartition, i64, &str)> {
+        self.request.topics.iter().flat_map(|topic| {
+            topic.partitions.iter().map(|it| {
+                let partition = GroupPartition(topic.name.as_str().into(), it.partition_index);
+                (partition, it.committed_offset, it.committed_metadata.as_deref().unwrap_or_default())
+            })
+        })
+    }
+
     fn begin(&self, at: &mut AtHome) -> Vec<Result<Item, Code>> {
-        let (serial, mut new) = (Serial(at.tenure, at.homes.next_count()), 0);
+        let (serial, mut new, unheld) = (Serial(at.tenure, at.homes.next_count()), 0, self.unheld(at));
         let mut large = at.commits(|commits| {
             commits.values().filter(|it| it.metadata.len() > LARGE_METADATA_MAX.0).count()
         });
-        let mut begin = |name: &str, asked: &OffsetCommitRequestPartition| {
+        let mut begin = |partition: GroupPartition, index: u64, metadata: &str, serial: Serial| {
             let login = &at.session.login;
-            let topic = partition_named(login.namespace(), name, asked.partition_index, at.cx.lane)
+            let topic = partition_named(login.namespace(), &partition.0, partition.1, at.cx.lane)
                 .or(Err(Code::UnknownTopicOrPartition))?;
             login
                 .require(&topic, &[Right::Consume, Right::Admin], at.cx)
                 .or(Err(Code::TopicAuthorizationFailed))?;
-            let (partition, metadata) = (
-                GroupPartition(name.into(), asked.partition_index),
-                asked.committed_metadata.as_deref().unwrap_or_default(),
-            );
             let earlier = at
                 .commits(|commits| commits.get(&partition).cloned())
                 .filter(|earlier| earlier.topic == topic);
@@ -99,24 +124,26 @@ impl Commit {
             if earlier.is_none() && !at.group().has_room_for(new, metadata.len()) {
                 return Err(at.cx.report_shortage("memory for another offset"));
             }
-            let index = asked.committed_offset.try_into().or(Err(Code::InvalidRequest))?;
             // The owner is asked every time, since the topic may have been made anew after the last commit.
             let commit = stored::Commit { topic, ordinal: None, index, metadata: metadata.into(), serial };
-            let wait = if probe::planted(Bug::CommitBeforeHold) {
-                Wait::Nothing
-            } else {
-                let follow = letter(&at.name(), &commit, Hold::AtLeast(index), false, at.cx);
-                Wait::Hold(at.homes.follows.ask(at.session.client, follow, at.cx))
-            };
+            let wait =
+                if probe::planted(Bug::CommitBeforeHold) { Wait::Nothing } else { ask_for_hold(&commit, at) };
             Ok(Item { partition, commit, wait })
         };
-        let asked = self
-            .request
-            .topics
-            .iter()
-            .flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
-        asked.map(|(name, asked)| begin(name, asked)).collect()
+        let mut items = Vec::from_iter(self.asked().map(|(partition, offset, metadata)| {
+            begin(partition, offset.try_into().or(Err(Code::InvalidRequest))?, metadata, serial)
+        }));
+        // Any member's commit there must count as the later, even if it is on its way already.
+        let lowest = Serial(serial.0, 0);
+        items.extend(unheld.into_iter().map(|it| begin(it, stored::Commit::NO_INDEX, "", lowest)));
+        items
     }
+}
+
+fn ask_for_hold(commit: &stored::Commit, at: &mut AtHome) -> Wait {
+    let hold = commit.offset().map_or(Hold::Exactly(0), Hold::AtLeast);
+    let follow = letter(&at.name(), commit, hold, false, at.cx);
+    Wait::Hold(at.homes.follows.ask(at.session.client, follow, at.cx))
 }
 
 impl Item {
@@ -130,23 +157,39 @@ impl Item {
                         "a topic that has no room for its subscription, or on which another uses the name";
                     return Poll::Ready(Err(at.cx.report_shortage(what)));
                 }
-                Some(Followed::NoTopic | Followed::Gone) => {
+                Some(Followed::Gone) => return Poll::Ready(Err(Code::UnknownTopicOrPartition)),
+                Some(Followed::NoTopic(mark)) => {
                     let question = Question::Partitions {
                         topic: self.commit.topic.path().as_ref().into(),
                         may_create: false,
                     };
-                    self.wait = Wait::Catalogue(at.cx.ask(at.session.client, question));
+                    self.wait = Wait::Catalogue(at.cx.ask(at.session.client, question), mark);
                     return Poll::Pending;
                 }
             },
-            Wait::Catalogue(number) => match at.session.answers.remove(&number) {
+            Wait::Catalogue(number, mark) => match at.session.answers.remove(&number) {
                 None => return Poll::Pending,
-                Some(Some(Answer::Partitions(0))) => {}
+                Some(Some(Answer::Partitions(0))) if probe::planted(Bug::UnusedPartitionIsNotHeld) => {}
+                Some(Some(Answer::Partitions(0))) => {
+                    let follow = letter(&at.name(), &self.commit, Hold::Later(mark), false, at.cx);
+                    self.wait = Wait::Creation(at.homes.follows.ask(at.session.client, follow, at.cx));
+                    return Poll::Pending;
+                }
                 Some(Some(Answer::Refused(Refusal::NotFound(_)))) => {
                     return Poll::Ready(Err(Code::UnknownTopicOrPartition));
                 }
                 Some(_) => return Poll::Ready(Err(Code::CoordinatorLoadInProgress)),
             },
+            Wait::Creation(number) => {
+                match at.homes.follows.answer(at.session.client, number) {
+                    Some(Followed::Refused) => {
+                        return Poll::Ready(Err(at.cx.report_shortage("room for a topic")));
+                    }
+                    Some(_) => self.wait = ask_for_hold(&self.commit, at),
+                    None => {}
+                }
+                return Poll::Pending;
+            }
             Wait::Nothing => {}
         }
         self.wait = Wait::Nothing;
@@ -164,7 +207,7 @@ impl Item {
         if !is_overtaken && !is_repeat {
             at.change(GroupRecord::Committed(self.partition.clone(), self.commit.clone()));
         }
-        !is_overtaken && !is_repeat
+        !is_overtaken && !is_repeat && self.commit.offset().is_some()
     }
 }
 
@@ -206,6 +249,10 @@ impl Errand for Commit {
                 }
             }
             at.follow_once_durable(follows);
+            if items.iter().all(Result::is_ok) {
+                let group = at.group();
+                group.held_generation = Some(group.membership.group().generation);
+            }
         }
         if !probe::planted(Bug::CommitBeforeSaved) {
             ready!(at.confirm())?;

@@ -3,6 +3,7 @@
 //! A group lives in one of the *homes* that devices' sessions have too, and that home's lane is its coordinator. The home's
 //! state ledger has its offsets and its members, so a commit is fenced as any write is, and a takeover needs no rebalance.
 
+mod assignment;
 mod commit;
 mod describe;
 mod members;

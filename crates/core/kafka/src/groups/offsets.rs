@@ -24,7 +24,7 @@ use crate::frame::Head;
 use crate::homes::follows::letter;
 use crate::names::text;
 
-/// For how long the offsets wait for their topics' owners. After that the client is told to ask again.
+/// For how long the offsets wait for their topics' owners. After that the client must ask again.
 const VERIFICATION_WAIT: Duration = Duration::from_secs(3);
 
 type Commits = BTreeMap<GroupPartition, Commit>;
@@ -71,7 +71,7 @@ impl Errand for FetchOffsets {
         let commits = self.commits.as_mut().expect("they have been read");
         let questions = self.questions.get_or_insert_with(|| {
             let ask = |(partition, commit): (&GroupPartition, &Commit)| {
-                let follow = letter(&at.name(), commit, Hold::Exactly(commit.index), true, at.cx);
+                let follow = letter(&at.name(), commit, Hold::Exactly(commit.held_from()), true, at.cx);
                 (partition.clone(), follow.clone(), at.homes.follows.ask(at.session.client, follow, at.cx))
             };
             commits.iter().map(ask).collect()
@@ -85,6 +85,7 @@ impl Errand for FetchOffsets {
             false
         });
         if questions.is_empty() {
+            commits.retain(|_, commit| commit.offset().is_some());
             Poll::Ready(Ok(std::mem::take(commits)))
         } else if at.cx.is_overdue(&mut self.deadline, VERIFICATION_WAIT) {
             Poll::Ready(Err(Code::CoordinatorLoadInProgress))
@@ -95,6 +96,12 @@ impl Errand for FetchOffsets {
 }
 
 impl Answers for FetchOffsets {
+    /// librdkafka does not ask again after these codes. Its member would keep its partitions and read nothing, since a
+    /// coordinator's move causes no rebalance. Every client asks again when its connection ends.
+    fn hangs_up_at(code: Code) -> bool {
+        code.is_retriable() && !probe::planted(Bug::OffsetsRefusedByCode)
+    }
+
     fn answer(&self, head: Head, outcome: Result<Commits, Code>) -> Vec<u8> {
         let (code, commits) = (code_of(&outcome), outcome.unwrap_or_default());
         // Version 1 has no code for the whole.

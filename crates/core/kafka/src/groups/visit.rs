@@ -42,6 +42,11 @@ pub trait Errand: Send {
 
 /// An errand that is a whole request.
 pub trait Answers: Errand {
+    /// Whether the connection is closed in place of an answer with this code.
+    fn hangs_up_at(_: Code) -> bool {
+        false
+    }
+
     fn answer(&self, head: Head, outcome: Result<Self::Outcome, Code>) -> Vec<u8>;
 }
 
@@ -187,7 +192,12 @@ impl<E: Answers + 'static> Visit<E> {
 impl<E: Answers> Call for (Head, Visit<E>) {
     fn poll(&mut self, session: &mut Session, homes: &mut Homes, cx: &mut Cx) -> Option<Reply> {
         let Poll::Ready(outcome) = self.1.poll(session, homes, cx) else { return None };
-        Some(self.1.errand.answer(self.0, outcome).into())
+        Some(match outcome {
+            Err(code) if E::hangs_up_at(code) => {
+                Reply { frame: Vec::new(), farewell: Some(format!("it is to ask again, after {code}")) }
+            }
+            outcome => self.1.errand.answer(self.0, outcome).into(),
+        })
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Group {
     pub membership: Membership,
     /// The connections whose first calls wait for it to change.
     pub waiting: BTreeSet<ClientId>,
+    /// The last generation all of whose assigned partitions are known to be held.
+    pub held_generation: Option<i32>,
     /// What it has in the schedule.
     deadline: Time,
     charge: Charge,
@@ -191,7 +193,7 @@ impl Homes {
         for (key, saved, commits) in Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy)) {
             // The last owner may have gone before its last commits were followed.
             for (partition, commit) in commits {
-                let follow = letter(split(&key).1, &commit, Hold::Exactly(commit.index), true, cx);
+                let follow = letter(split(&key).1, &commit, Hold::Exactly(commit.held_from()), true, cx);
                 self.follows.want((key.clone(), partition), follow);
             }
             self.groups.insert(key.clone(), Group::new(&key, saved, cx));
@@ -205,7 +207,13 @@ impl Group {
     fn new(key: &str, saved: SavedGroup, cx: &mut Cx) -> Self {
         let [fixed, _] = cx.lane.device_accounts(split(key).0);
         let membership = Membership::load(saved, cx.now());
-        Self { membership, waiting: BTreeSet::new(), deadline: Time::NEVER, charge: fixed.charge(0) }
+        Self {
+            membership,
+            waiting: BTreeSet::new(),
+            held_generation: None,
+            deadline: Time::NEVER,
+            charge: fixed.charge(0),
+        }
     }
 
     /// Whether its namespace has memory for so many more members or offsets, and so many bytes.

@@ -108,5 +108,8 @@ fn a_topic_is_unknown_only_if_the_catalogue_says_so() {
     assert_eq!(caller.ask(&mut rig, &request).topics[0].error_code, Code::UnknownTopicOrPartition.code());
     rig.port.is_catalogue_slow = true;
     caller.tell(&mut rig, &kafka::metadata(TOPIC).with_allow_auto_topic_creation(false));
-    assert_eq!(caller.hear::<MetadataRequest>(&mut rig).topics[0].partitions.len(), 1);
+    assert_eq!(
+        caller.hear::<MetadataRequest>(&mut rig).topics[0].error_code,
+        Code::LeaderNotAvailable.code()
+    );
 }

@@ -36,6 +36,12 @@ fn held(rig: &mut Rig) -> Option<u64> {
     report.subscriptions.iter().find(|it| it.name == "kafka:billing").map(|it| it.backlog_messages)
 }
 
+fn delete(rig: &mut Rig) {
+    let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Delete };
+    rig.input(pulsar::Input::Cluster(lane::Input::Admin(RequestId(2), request)));
+    rig.tick(None);
+}
+
 fn join(rig: &mut Rig, caller: &mut Caller) -> (String, i32) {
     let joined = caller.ask(rig, &kafka::join(GROUP, ""));
     (joined.member_id.to_string(), joined.generation_id)
@@ -131,15 +137,19 @@ fn offsets_are_told_only_after_a_barrier() {
 
 #[test]
 fn an_offset_is_not_told_while_its_topics_owner_cannot_vouch_for_it() {
-    let (mut rig, mut caller) = filled();
-    commit(&mut rig, &mut caller, NOBODY, 3);
-    rig.tick(None);
-    caller.tell(&mut rig, &kafka::offsets(GROUP));
-    // The group's barrier is confirmed, and the topic's is not.
-    rig.answer_storage(None);
-    rig.port.loses_entries = true;
-    let answer = caller.hear::<OffsetFetchRequest>(&mut rig);
-    assert_eq!((answer.error_code, answer.topics.len()), (Code::CoordinatorLoadInProgress.code(), 0));
+    let outcomes = with_and_without(Bug::OffsetsRefusedByCode, || {
+        let (mut rig, mut caller) = filled();
+        commit(&mut rig, &mut caller, NOBODY, 3);
+        rig.tick(None);
+        caller.tell(&mut rig, &kafka::offsets(GROUP));
+        // The group's barrier is confirmed, and the topic's is not.
+        rig.answer_storage(None);
+        rig.port.loses_entries = true;
+        (0..200).for_each(|_| rig.tick(None));
+        let answer = caller.heard::<OffsetFetchRequest>(&mut rig);
+        (answer.map(|it| (it.error_code, it.topics.len())), rig.port.open.contains(&caller.client))
+    });
+    assert_eq!(outcomes, [(None, false), (Some((Code::CoordinatorLoadInProgress.code(), 0)), true)]);
 }
 
 #[test]
@@ -147,9 +157,7 @@ fn a_commit_on_a_topic_that_was_made_anew_outlives_the_broker_from_its_answer_on
     let (mut rig, mut caller) = filled();
     commit(&mut rig, &mut caller, NOBODY, 4);
     rig.tick(None);
-    let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Delete };
-    rig.input(pulsar::Input::Cluster(lane::Input::Admin(RequestId(2), request)));
-    rig.tick(None);
+    delete(&mut rig);
     for number in 0..10 {
         while receipt(caller.ask(&mut rig, &batch(8, number..number + 1))).0 != 0 {}
     }
@@ -168,4 +176,89 @@ fn a_commit_on_a_topic_that_does_not_exist_is_refused() {
     let answer = caller.ask(&mut rig, &kafka::commit(GROUP, NOBODY, "missing", 0));
     assert_eq!(answer.topics[0].partitions[0].error_code, Code::UnknownTopicOrPartition.code());
     assert_eq!(committed(&mut rig, &mut caller), None);
+}
+
+#[test]
+fn a_deleted_topics_offset_is_void_in_every_later_era() {
+    // The namesake may be missing from its shard, be made after the leap, or the deletion itself may follow that.
+    for steps in ["delete leap", "delete leap fill", "leap delete", "leap delete fill"] {
+        let told = with_and_without(Bug::AnyEraKeepsOffset, || {
+            let (mut rig, mut caller) = filled();
+            commit(&mut rig, &mut caller, NOBODY, 4);
+            rig.tick(None);
+            for step in steps.split(' ') {
+                match step {
+                    "delete" => delete(&mut rig),
+                    "leap" => rig.start_cold(true),
+                    _ => {
+                        let mut caller = Caller::new(&mut rig);
+                        while receipt(caller.ask(&mut rig, &batch(8, 0..1))).0 != 0 {}
+                    }
+                }
+            }
+            let mut caller = Caller::new(&mut rig);
+            committed(&mut rig, &mut caller)
+        });
+        assert_eq!(told, [None, Some(4)], "{steps}");
+    }
+}
+
+#[test]
+fn a_commit_holds_a_partition_that_has_never_been_used() {
+    let holds = with_and_without(Bug::UnusedPartitionIsNotHeld, || {
+        let (mut rig, mut caller) = begin();
+        assert_eq!(commit(&mut rig, &mut caller, NOBODY, 0), 0);
+        caller.ask(&mut rig, &batch(7, 0..3));
+        held(&mut rig)
+    });
+    assert_eq!(holds, [Some(3), None]);
+}
+
+#[test]
+fn a_commit_holds_the_groups_other_partitions_whole() {
+    let holds = with_and_without(Bug::QuietPartitionIsNotHeld, || {
+        let (mut rig, mut caller) = filled();
+        caller.ask(&mut rig, &kafka::metadata("busy"));
+        let (id, generation) = join(&mut rig, &mut caller);
+        let mut sync = kafka::sync(GROUP, (&id, generation));
+        sync.assignments[0].assignment =
+            [&b"\0\0\0\0\0\x01\0\x05"[..], TOPIC.as_bytes(), b"\0\0\0\x01\0\0\0\0"].concat().into();
+        caller.ask(&mut rig, &sync);
+        caller.ask(&mut rig, &kafka::commit(GROUP, (&id, generation), "busy", 0));
+        let mut caller = take_over(&mut rig);
+        let told = caller.ask(&mut rig, &kafka::offsets(GROUP)).topics;
+        assert_eq!(Vec::from_iter(told.iter().map(|it| it.name.as_str())), ["busy"]);
+        let whole = held(&mut rig);
+        assert_eq!(commit(&mut rig, &mut caller, (&id, generation), 6), 0);
+        rig.tick(None);
+        (whole, held(&mut rig))
+    });
+    assert_eq!(holds, [(Some(10), Some(4)), (None, Some(4))]);
+}
+
+/// The code and the low watermark, and then the first offset that a successor has.
+fn delete_records(rig: &mut Rig, offset: i64) -> (i16, i64, i64) {
+    let answer = Caller::new(rig).ask(rig, &kafka::delete_records(TOPIC, offset));
+    let own = &answer.topics[0].partitions[0];
+    let first = take_over(rig).ask(rig, &kafka::list_offsets(TOPIC, -2)).topics[0].partitions[0].offset;
+    (own.error_code, own.low_watermark, first)
+}
+
+#[test]
+fn a_deletion_of_records_takes_whole_batches_and_outlives_the_broker() {
+    let (mut rig, mut caller) = filled();
+    caller.ask(&mut rig, &batch(7, 10..15));
+    let outcomes = [16, 4, 2, 12, -1].map(|offset| delete_records(&mut rig, offset));
+    let too_far = (Code::OffsetOutOfRange.code(), -1, 0);
+    assert_eq!(outcomes, [too_far, (0, 4, 4), (0, 4, 4), (0, 10, 10), (0, 15, 15)]);
+}
+
+#[test]
+fn a_deletion_of_records_stops_at_a_groups_offset() {
+    let outcomes = with_and_without(Bug::DeletionPassesHolds, || {
+        let (mut rig, mut caller) = filled();
+        commit(&mut rig, &mut caller, NOBODY, 3);
+        delete_records(&mut rig, 8)
+    });
+    assert_eq!(outcomes, [(Code::PolicyViolation.code(), -1, 3), (0, 8, 8)]);
 }

@@ -1,5 +1,6 @@
 //! Kafka's protocol against a real lane, whose storage answers only when it is told to.
 
+mod describing;
 mod fetching;
 mod groups;
 mod producing;

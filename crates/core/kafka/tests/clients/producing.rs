@@ -79,3 +79,25 @@ fn nothing_is_done_for_a_client_that_has_not_shown_its_token() {
     stranger.tell(&mut rig, &batch(-1, 0..1));
     assert!(!rig.port.open.contains(&stranger.client) && stranger.next_frame(&mut rig).is_none());
 }
+
+#[test]
+fn a_resend_from_before_the_last_five_batches_counts_as_stored() {
+    let receipts = with_and_without(Bug::OldResendIsOutOfOrder, || {
+        let (mut rig, mut caller) = begin();
+        (0..9).for_each(|number| drop(caller.ask(&mut rig, &batch(7, number..number + 1))));
+        let mut caller = take_over(&mut rig);
+        [0..1, 9..10].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))))
+    });
+    let codes = [Code::DuplicateSequenceNumber, Code::OutOfOrderSequenceNumber];
+    assert_eq!(receipts, codes.map(|code| [(code.code(), -1), (0, 9)]));
+}
+
+#[test]
+fn a_forgotten_producer_is_led_to_a_new_epoch() {
+    let codes = with_and_without(Bug::UnknownProducerStaysUnknown, || {
+        let (mut rig, mut caller) = begin();
+        [40..42, 42..43, 40..42].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))).0)
+    });
+    let unknown = Code::UnknownProducerId.code();
+    assert_eq!(codes, [[unknown, unknown, Code::OutOfOrderSequenceNumber.code()], [unknown; 3]]);
+}

@@ -4,6 +4,8 @@
 //! planned moves, which their targets carry out as ordinary claims; so two balancers at once, or none, do no
 //! harm, and failover never waits for one.
 
+mod candidates;
+mod homecoming;
 mod plan;
 mod rates;
 mod relief;
@@ -17,6 +19,7 @@ use ledger::owner::Env;
 use ledger::{NodeName, Now, ShardId, Time};
 use probe::Bug;
 
+use self::candidates::Candidates;
 use self::plan::{ShardCosts, plan};
 use self::rates::Rates;
 use self::relief::{Relief, Reports};
@@ -176,18 +179,23 @@ impl Balancer {
             let owners =
                 directory.shards().filter_map(|(_, known)| directory.member(&known.record.value.owner));
             let owners: BTreeSet<_> = owners.map(|owner| &owner.name).collect();
-            2 * owners.len() < directory.available().count()
+            2 * owners.len() < directory.available().filter(|(_, member)| !member.is_away).count()
         }
     }
 
     fn plan(&mut self, directory: &Directory, env: &mut Env) {
         let now = env.now.time;
+        let candidates = Candidates::of(directory, env.timeouts.shun(), now);
         if let Some(loads) = self.unweighed.take() {
-            self.relief.update(reports(loads, directory, now), now);
+            self.relief.update(reports(loads, directory, &candidates, now), now);
         }
         let has_pending = directory.moves.iter().any(|step| directory.is_pending(step));
+        let is_under_way = directory
+            .moves
+            .iter()
+            .any(|step| directory.is_pending(step) && !candidates.is_stranded(step, directory));
         let is_urgent = self.has_crowd_joined(directory, now);
-        let is_due = is_urgent || (now >= self.next_plan && (!has_pending || now >= self.plan_expires));
+        let is_due = is_urgent || (now >= self.next_plan && (!is_under_way || now >= self.plan_expires));
         let Some(rates) = self.rates.as_ref().filter(|_| is_due) else { return };
         (self.planned_at, self.next_plan) = (now, now + PLAN_INTERVAL);
         // The rates then show which shards the disks happened to serve, and a takeover would wait in their queues.
@@ -196,13 +204,17 @@ impl Balancer {
             return;
         }
         let is_blind = probe::planted(Bug::FeedTheStarved);
-        let relief = if is_blind { BTreeMap::new() } else { self.relief.plan(now) };
+        let mut relief = if is_blind { BTreeMap::new() } else { self.relief.plan(now) };
+        // Its measurement may be older than a broker's death.
+        relief.retain(|_, to| candidates.has(to));
         if !relief.is_empty() {
             probe::reached("balancer: a lane whose work waits is relieved");
             tracing::info!(shards = relief.len(), "moving shards off brokers whose work waits");
             return self.publish(relief, directory, env);
         }
-        let mut costs = costs(rates, directory, now);
+        let mut costs = costs(rates, directory, &candidates, now);
+        let is_away = |name: &NodeName| directory.named(name).is_some_and(|member| member.is_away);
+        let homeward = homecoming::plan(&mut costs, is_away, |name| self.relief.can_take(name, now));
         let load = |shards: &[(_, f64)]| shards.iter().map(|&(_, cost)| cost).sum::<f64>();
         let mean = costs.values().map(|shards| load(shards)).sum::<f64>() / costs.len() as f64;
         // A broker that waits may still give.
@@ -210,11 +222,14 @@ impl Balancer {
         costs.retain(|name, shards| can_take(name) || load(shards) > mean);
         // A broker without any shard has just joined or come back, and that is no passing burst.
         let patience = if costs.values().any(Vec::is_empty) { PLAN_INTERVAL } else { PATIENCE };
-        let patience = if is_urgent { Duration::ZERO } else { patience };
+        // Shards that are away are no burst either. They wait only until home's brokers have all come back.
+        let has_settled = candidates.iter().all(|(_, it)| it.is_away || now - it.since >= PATIENCE);
+        let patience =
+            if is_urgent || (!homeward.is_empty() && has_settled) { Duration::ZERO } else { patience };
         let slack = self.tolerance.slack(&costs, now, PATIENCE);
         // An imbalance that has been noticed is followed up by the same measure.
         let slack = if self.uneven_since.is_some() || has_pending { 0.0 } else { slack };
-        let mut moves = plan(costs, slack);
+        let mut moves = if homeward.is_empty() { plan(costs, slack) } else { homeward };
         moves.retain(|_, to| can_take(to));
         self.uneven_since = (!moves.is_empty()).then(|| self.uneven_since.unwrap_or(now));
         if has_pending || self.uneven_since.is_some_and(|since| now - since >= patience) {
@@ -234,9 +249,9 @@ impl Balancer {
 }
 
 /// The loads by lane. One that an earlier owner has measured says nothing of the present one.
-fn reports(loads: Vec<ShardLoad>, directory: &Directory, now: Time) -> Reports {
+fn reports(loads: Vec<ShardLoad>, directory: &Directory, candidates: &Candidates, now: Time) -> Reports {
     let lanes =
-        directory.available().flat_map(|(name, it)| (0..it.record.lanes).map(|lane| (name.clone(), lane)));
+        candidates.iter().flat_map(|(name, it)| (0..it.record.lanes).map(|lane| (name.clone(), lane)));
     let mut reports: Reports = lanes.map(|lane| (lane, Vec::new())).collect();
     for load in loads {
         if let Some(known) = directory.shard(load.shard)
@@ -250,10 +265,10 @@ fn reports(loads: Vec<ShardLoad>, directory: &Directory, now: Time) -> Reports {
     reports
 }
 
-fn costs(rates: &Rates, directory: &Directory, now: Time) -> ShardCosts {
+fn costs(rates: &Rates, directory: &Directory, candidates: &Candidates, now: Time) -> ShardCosts {
     // Even an idle shard costs memory and heartbeats, and may wake up.
     let base = (rates.total() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
-    let mut costs: ShardCosts = directory.available().map(|(name, _)| (name.clone(), Vec::new())).collect();
+    let mut costs: ShardCosts = candidates.iter().map(|(name, _)| (name.clone(), Vec::new())).collect();
     for (shard, known) in directory.shards() {
         let owner = &known.record.value.owner;
         if let Some(shards) = costs.get_mut(&owner.name).filter(|_| directory.member(owner).is_some()) {
@@ -269,7 +284,7 @@ fn costs(rates: &Rates, directory: &Directory, now: Time) -> ShardCosts {
 #[cfg(test)]
 mod tests {
     use ledger::{
-        BrokerRecord, DiskId, Incarnation, Owner, Revision, ShardId, ShardRecord, StorageRecord,
+        BrokerRecord, DiskId, Epoch, Incarnation, Owner, Revision, ShardId, ShardRecord, StorageRecord,
         StorageState, Versioned,
     };
 
@@ -277,6 +292,12 @@ mod tests {
 
     /// The second at which shards are first moved to the brokers that have none, if these nodes are behind for a minute.
     fn first_move(empty: &[&str], behind: &[&str]) -> Option<u64> {
+        first_move_after_loss(empty, behind, None)
+    }
+
+    /// The same, if a shard has just been taken from the `loser`, of which the witnesses have told this lane nothing.
+    fn first_move_after_loss(empty: &[&str], behind: &[&str], loser: Option<&str>) -> Option<u64> {
+        let lost = loser.map(|name| Owner { name: name.into(), incarnation: Incarnation(2) });
         let (now, incarnation) = (Now::default(), Incarnation(1));
         let mut env = Env::new(now, Default::default(), Default::default(), Default::default(), 0);
         let owner = Owner { name: "full".into(), incarnation };
@@ -284,7 +305,7 @@ mod tests {
         for &name in empty.iter().chain(&["full"]) {
             let (host, build) = (name.into(), "".into());
             let record = BrokerRecord {
-                incarnation,
+                incarnation: if loser == Some(name) { Incarnation(2) } else { incarnation },
                 host,
                 port: 1,
                 lanes: 1,
@@ -296,16 +317,10 @@ mod tests {
             directory.set_broker(name.into(), Some(record), now.time);
         }
         for shard in (0..8).map(ShardId) {
-            let value = ShardRecord {
-                epoch: Default::default(),
-                owner: owner.clone(),
-                open: None,
-                written_by: Default::default(),
-                fork: None,
-                given_up_below: Default::default(),
-                predecessor: None,
-            };
-            directory.set_shard(shard, Versioned { revision: Revision(1), value }, now.time);
+            for (number, owner) in (1..).zip(lost.iter().chain([&owner])) {
+                let value = ShardRecord { epoch: Epoch(number), ..ShardRecord::unused(owner.clone()) };
+                directory.set_shard(shard, Versioned { revision: Revision(number), value }, now.time);
+            }
         }
         for &name in behind {
             let record = StorageRecord {
@@ -334,6 +349,14 @@ mod tests {
     fn no_shard_is_moved_while_so_many_disks_are_behind_that_they_hold_up_publishes() {
         let first_moves = [&[][..], &["a"], &["a", "b"]].map(|behind| first_move(&["empty"], behind));
         assert_eq!(first_moves, [Some(2), Some(2), Some(92)]);
+    }
+
+    #[test]
+    fn no_move_is_planned_to_a_dead_broker_while_its_lease_lasts() {
+        for (bug, second) in [(Some(Bug::PlanForTheDead), 2), (None, 14)] {
+            probe::plant(bug);
+            assert_eq!(first_move_after_loss(&["dead"], &[], Some("dead")), Some(second));
+        }
     }
 
     #[test]

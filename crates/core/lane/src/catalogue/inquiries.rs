@@ -103,6 +103,11 @@ impl<A> Inquiries<A> {
         self.readers.get(&client).is_some_and(|reads| !reads.waiting.is_empty())
     }
 
+    /// Whether a client has any read without an answer.
+    pub fn has_reader(&self, client: ClientId) -> bool {
+        self.readers.contains_key(&client)
+    }
+
     /// Drops the reads that have not left a client's queue, or have been put off.
     pub fn forget(&mut self, client: ClientId) {
         if self.readers.remove(&client).is_some() {

@@ -11,6 +11,7 @@
 mod bookmarks;
 mod head_starts;
 mod inquiries;
+mod plain_topics;
 mod recognitions;
 mod watchers;
 
@@ -27,6 +28,7 @@ use topics::ClientId;
 use self::bookmarks::Bookmarks;
 use self::head_starts::HeadStarts;
 use self::inquiries::{Inquiries, Inquiry};
+pub use self::plain_topics::PlainTopics;
 pub use self::recognitions::BatchId;
 use self::recognitions::Recognitions;
 use self::watchers::Watchers;
@@ -40,6 +42,14 @@ pub const WATCHERS_MAX: usize = 2048;
 /// Pairs the catalogue's answer to an admission with the attaches that wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AdmissionId(pub u64);
+
+/// An admission that has no answer yet.
+#[derive(Clone, Copy, Debug)]
+pub struct AskedAdmission {
+    pub id: AdmissionId,
+    /// Its shard's count of feeds when it was first asked for, which may be before an attach that shares it.
+    pub feeds_made: u32,
+}
 
 /// An answer that attaches wait for.
 pub enum ForAttaches {
@@ -58,7 +68,7 @@ pub struct Catalogue {
     growing: BTreeMap<TopicPath, u32>,
     inquiries: Inquiries<Asker>,
     /// Attaches that ask the same share one inquiry. Those of a new topic would otherwise race to list it.
-    admissions: BTreeMap<Admission, AdmissionId>,
+    admissions: BTreeMap<Admission, AskedAdmission>,
     next_admission: AdmissionId,
     /// Whether the lane was following the metadata store at the last flush.
     was_following: bool,
@@ -72,6 +82,7 @@ pub struct Catalogue {
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
     pub bookmarks: Bookmarks,
+    pub plain_topics: PlainTopics,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +115,7 @@ impl Catalogue {
             watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
             bookmarks: Bookmarks::default(),
+            plain_topics: PlainTopics::default(),
         }
     }
 
@@ -154,15 +166,19 @@ impl Catalogue {
     }
 
     /// Queues an admission. `None` means that its namespace has no room now.
-    pub fn ask_admission(&mut self, shard: ShardId, admission: Admission) -> Option<AdmissionId> {
-        if let Some(&id) = self.admissions.get(&admission) {
-            return Some(id);
+    pub fn ask_admission(
+        &mut self,
+        shard: ShardId,
+        admission: Admission,
+        feeds_made: u32,
+    ) -> Option<AskedAdmission> {
+        if let Some(&asked) = self.admissions.get(&admission) {
+            return Some(asked);
         }
         let id = self.next_admission;
         self.inquiries.push(Asker::Attaches(shard, id), Question::Admit(admission.clone()), None).ok()?;
         self.next_admission.0 += 1;
-        self.admissions.insert(admission, id);
-        Some(id)
+        Some(*self.admissions.entry(admission).or_insert(AskedAdmission { id, feeds_made }))
     }
 
     /// Queues the batches that are due, and returns those for which their namespaces have no room.
@@ -285,9 +301,15 @@ impl Catalogue {
         }
     }
 
+    /// Whether the client waits for a schema or a list.
+    pub fn has_reads_of(&self, client: ClientId) -> bool {
+        self.inquiries.has_reader(client)
+    }
+
     pub fn client_closed(&mut self, client: ClientId) {
         self.inquiries.forget(client);
         self.watchers.client_closed(client);
+        self.plain_topics.client_closed(client);
     }
 
     pub fn check_invariants(&self) {

@@ -219,7 +219,8 @@ impl Failover {
         } else {
             let is_mine = |step: &Move| step.epoch == record.epoch && step.to == directory.me().name;
             let start = self.start_of_move(shard, self.planned_turn(shard, directory, is_mine)?, directory);
-            (now >= start || self.is_invited(shard, directory, now)).then_some(Reason::Balancing)
+            let is_due = now >= start && directory.heard_announcement;
+            (is_due || self.is_invited(shard, directory, now)).then_some(Reason::Balancing)
         }
     }
 
@@ -338,6 +339,27 @@ mod tests {
     #[test]
     fn a_slow_store_excuses_only_an_owner_that_may_still_wait_for_it() {
         assert_eq!([1200, 3000].map(has_failed), [false, true]);
+    }
+
+    #[test]
+    fn a_broker_claims_no_shard_for_a_plan_that_it_has_only_found_at_its_start() {
+        for is_announced in [false, true] {
+            let owner = |name: &str| Owner { name: name.into(), incarnation: Incarnation(1) };
+            let mut directory = Directory::new(owner("me"), 1, Duration::ZERO);
+            let record = ledger::BrokerRecord { incarnation: Incarnation(1), ..Default::default() };
+            directory.set_broker("other".into(), Some(record), Time(0));
+            let value = ShardRecord { open: Some(Default::default()), ..ShardRecord::unused(owner("other")) };
+            let step = Move { shard: ShardId(0), epoch: value.epoch, to: "me".into() };
+            directory.set_shard(step.shard, Versioned { revision: Revision(1), value }, Time(0));
+            directory.set_following(is_announced, Time(0));
+            directory.set_moves(vec![step], Time(0));
+            directory.set_following(true, Time(0));
+            let failover = Failover::new(Timeouts::default(), Replication::default());
+            assert_eq!(
+                failover.due_claims(&directory, |_| true, true, Time(1_000_000)).len(),
+                usize::from(is_announced)
+            );
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use ledger::log::Log;
-use ledger::{Epoch, Key, ShardId};
+use ledger::{Epoch, Key, ShardId, WallTime};
 
 use super::Lane;
 use crate::beat::{Cuts, Hold, Step};
@@ -43,7 +43,18 @@ impl Lane {
                 if let Some(hold) = self.beats.hold.as_mut().filter(|hold| hold.beat == beat) {
                     let served = mem::take(&mut hold.served);
                     answer = self.cut(served);
+                    self.beats.last_cut = Some((beat, self.cluster.env.sent_mark()));
                     self.end_hold(out);
+                }
+            }
+            Step::Far(beat) => {
+                let env = &self.cluster.env;
+                let last_cut =
+                    self.beats.last_cut.filter(|&(last, _)| last == beat && env.far_rack.is_some());
+                if last_cut.is_some_and(|(_, mark)| env.has_far_rack_answered(mark)) {
+                    let logs =
+                        self.shards.table.iter_mut().filter_map(|it| Some((it.id, &it.open_mut()?.log)));
+                    answer.first_not_far.extend(logs.map(|(shard, log)| (shard, log.first_not_far(env))));
                 }
             }
         }
@@ -62,6 +73,18 @@ impl Lane {
             open.log.set_handing_over(false);
         }
         self.shards.shared.hang_up.extend(self.shards.routes.open_clients().filter(|_| is_sealed));
+    }
+
+    pub(super) fn on_mandate(&mut self, until: WallTime) {
+        self.cluster.has_news |= self.cluster.lacks_mandate();
+        self.cluster.mandate = Some(until);
+    }
+
+    #[inline]
+    pub(super) fn obey_mandate(&mut self) {
+        if self.cluster.lacks_mandate() {
+            self.shards.shared.hang_up.extend(self.shards.routes.open_clients());
+        }
     }
 
     fn cut(&mut self, served: Vec<(ShardId, Option<Epoch>)>) -> Cuts {

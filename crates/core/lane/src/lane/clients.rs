@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledger::{Incarnation, Time};
 use records::TopicName;
 use records::catalogue::{Question, Selection};
-use topics::{Address, Attach, ClientId, Events, Habits, Request};
+use topics::{Address, Attach, ClientId, ClientQuirks, Events, Request};
 
 use super::Lane;
 use crate::lookups::{Lookup, Passage};
@@ -16,7 +16,7 @@ impl Lane {
     /// Notes a new connection.
     pub fn client_opened(&mut self, client: ClientId) {
         self.shards.routes.open(client);
-        if self.beats.is_sealed {
+        if self.beats.is_sealed || self.cluster.lacks_mandate() {
             self.shards.shared.hang_up.push(client);
         }
     }
@@ -38,9 +38,41 @@ impl Lane {
         self.shards.shared.connections.on_gateway(client, gateway);
     }
 
+    /// Notes the IP address that a proxy has given for a client, if any. It is only shown to operators.
+    pub fn client_announced(&mut self, client: ClientId, address: Option<[u8; 16]>) {
+        if let Some(address) = address {
+            self.shards.shared.connections.on_announced(client, address);
+        }
+    }
+
     /// Closes the connections that have come this way.
     pub(super) fn hang_up_on(&mut self, passage: Passage) {
         self.shards.shared.hang_up.extend(self.lookups.doors.clients_of(passage));
+    }
+
+    pub(super) fn shut_door(&mut self, is_shut: bool) {
+        let own = Passage::Door(self.cluster.directory.me().incarnation);
+        self.lookups.doors.shut = is_shut.then_some(own);
+        if is_shut {
+            self.hang_up_on(own);
+        }
+    }
+
+    /// Turns a client away if it has come through this broker's door while that is shut, and returns whether it has.
+    ///
+    /// Its connection is closed, so that it tries the next address of its URL. But it first gets the schemas that it has
+    /// asked for, since Java asks only one address for those, and only once.
+    #[inline]
+    pub fn turns_away(&mut self, client: ClientId) -> bool {
+        self.lookups.doors.turns_away(client, self.cluster.env.now.time)
+    }
+
+    pub(super) fn dismiss_from_shut_door(&mut self) {
+        let awaits_schema = |client| self.catalogue.has_reads_of(client);
+        self.shards
+            .shared
+            .hang_up
+            .extend(self.lookups.doors.dismiss(awaits_schema, self.cluster.env.now.time));
     }
 
     /// Notes who a client is: what it calls itself, how it behaves, and the subject of its token if it has one.
@@ -48,10 +80,10 @@ impl Lane {
         &mut self,
         client: ClientId,
         version: &str,
-        habits: Habits,
+        client_quirks: ClientQuirks,
         subject: Option<&str>,
     ) {
-        self.shards.shared.connections.on_connected(client, version, habits);
+        self.shards.shared.connections.on_connected(client, version, client_quirks);
         self.shards.shared.connections.on_welcomed(client, self.cluster.env.now.wall);
         if let Some(subject) = subject {
             self.shards.shared.connections.on_authenticated(client, subject.into());
@@ -189,6 +221,17 @@ impl Lane {
         let asks_again = self.shards.shared.connections.client(client).repeats(&question);
         let until = (!asks_again).then(|| self.hold_until());
         self.catalogue.ask(client, request_id, question, until, out);
+    }
+
+    /// Asks a topic's owner whether it has that topic. The answer is the catalogue's for a plain topic, or else none.
+    pub fn ask_owner(
+        &mut self,
+        client: ClientId,
+        request_id: u64,
+        topic: TopicName,
+        out: &mut impl Protocol,
+    ) {
+        self.catalogue.plain_topics.ask(client, request_id, topic, out);
     }
 
     /// Starts a topic watcher, in place of any that the client has under the same id.

@@ -34,7 +34,7 @@ use crate::attaching::Attaching;
 use crate::balancer::Balancer;
 use crate::beat::Beats;
 use crate::calls::Calls;
-use crate::catalogue::{Catalogue, ForAttaches};
+use crate::catalogue::{Catalogue, ForAttaches, PlainTopics};
 use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
@@ -158,6 +158,7 @@ impl Lane {
             Input::LinkProgressed(link) => self.links.progressed(link, self.cluster.env.now.time),
             Input::Mail(mail) => self.on_mail(mail, out),
             Input::Seal(is_sealed) => self.seal(is_sealed),
+            Input::Mandate(until) => self.on_mandate(until),
             Input::HasTime(has_time) => (self.cluster.has_time, self.cluster.has_news) = (has_time, true),
             Input::Beat(step) => self.on_beat(step, out),
             Input::Enclosed(counts) => self.on_enclosed(&counts),
@@ -201,7 +202,11 @@ impl Lane {
                 self.lookups.doors.on_answer(id, &outcome, self.cluster.env.now.time);
                 self.cluster.has_news = true;
             }
+            Input::Relayed(id, outcome) if PlainTopics::has_asked(id) => {
+                self.catalogue.plain_topics.on_answer(id, &outcome, out)
+            }
             Input::DoorLost(door) => self.hang_up_on(Passage::Door(door)),
+            Input::DoorShut(is_shut) => self.shut_door(is_shut),
             Input::GatewayLost(gateway) => self.hang_up_on(Passage::Gateway(gateway)),
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
             Input::Administered(client, id, status, body) => {
@@ -226,6 +231,7 @@ impl Lane {
     /// Runs the timers and the touched shards, and sends what they have queued. Returns the connections that it has
     /// closed, of which the driver will say nothing more.
     pub fn flush(&mut self, out: &mut impl Protocol) -> Vec<ClientId> {
+        self.obey_mandate();
         self.run_gathered(out);
         let now = self.cluster.env.now.time;
         self.cluster.env.review_links();
@@ -254,6 +260,7 @@ impl Lane {
         for unasked in self.catalogue.ask_recognitions(now) {
             self.attaching(out).on_recognition(unasked, &Default::default());
         }
+        self.dismiss_from_shut_door();
         self.shards.table.touch_due(now);
         for (shard, ledger) in self.shards.shared.call_readers(now) {
             self.shards.with_topics(shard, self.cluster.env.now, out, |topics, _| topics.wake(ledger));
@@ -314,6 +321,7 @@ impl Lane {
         self.relays
             .drain(..)
             .chain(self.catalogue.bookmarks.unsent.drain(..))
+            .chain(self.catalogue.plain_topics.unsent.drain(..))
             .chain(self.lookups.doors.unsent.drain(..))
     }
 
@@ -520,6 +528,8 @@ impl Lane {
             | Reply::Unwelcome(_)
             | Reply::Status(_)
             | Reply::Behind
+            | Reply::Load(_)
+            | Reply::Scanned(_)
             | Reply::Pong { .. } => {
                 unreachable!("the links keep these")
             }

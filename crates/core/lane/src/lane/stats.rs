@@ -21,6 +21,8 @@ pub struct LaneStats {
     pub level: ledger::Level,
     /// It takes no shard, because too few nodes have vouched for the time.
     pub lacks_time: bool,
+    /// Whether its [mandate](crate::Input::Mandate) has run out.
+    pub lacks_mandate: bool,
     /// The shards that it has claimed.
     pub owned_shards: usize,
     /// Those of them that are not served yet.
@@ -131,6 +133,7 @@ impl Lane {
             level: self.level(),
             isolated_shards: shards.table.iter().filter(|owned| owned.is_isolated).count(),
             lacks_time: !self.has_time(),
+            lacks_mandate: self.cluster.lacks_mandate(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
             unconfirmed_limits: shards.shared.policies.unconfirmed(),
             absent_nodes: shards.alerts.absent.clone(),

@@ -18,6 +18,8 @@ use crate::shards::ShardTable;
 /// About as long as the takeover and a few hundred handshakes take.
 const HEAD_START: Duration = Duration::from_millis(150);
 const PUBLISH_EVERY: Duration = Duration::from_secs(10);
+/// Every broker hears every lane. So a large cluster's lanes speak less often, and a broker hears one in this time.
+const HEARD_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct BusyFirst {
@@ -48,6 +50,8 @@ impl BusyFirst {
         });
         let busy: Vec<_> = large.collect();
         if std::mem::replace(&mut self.has_published, !busy.is_empty()) || !busy.is_empty() {
+            let lanes = cluster.env.rank.lanes as u32;
+            self.publish_at = cluster.env.now.time + PUBLISH_EVERY.max(HEARD_EVERY * lanes);
             cluster.env.ask_meta(None, MetaRequest::PublishBusyTopics(cluster.lane, busy));
         }
     }

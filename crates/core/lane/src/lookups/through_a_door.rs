@@ -21,6 +21,8 @@ const IDS: std::ops::Range<u64> = 1 << 62..1 << 63;
 const UNDER_WAY_MAX: usize = 1024;
 /// The pause before an owner that holds a lookup is asked again.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A client that a shut door has turned away waits at most this long for its schemas. The broker may lack them.
+const SCHEMA_WAIT: Duration = Duration::from_millis(500);
 
 /// A client, its request, and since when the topic's shard has had its present owner.
 type Case = (ClientId, u64, Time);
@@ -37,6 +39,10 @@ pub enum Passage {
 #[derive(Debug, Default)]
 pub struct Doors {
     clients: BTreeMap<ClientId, Passage>,
+    /// This broker's own door, while that is shut.
+    pub shut: Option<Passage>,
+    /// The clients that it has turned away, each with when its connection is closed at the latest.
+    turned_away: BTreeMap<ClientId, Time>,
     under_way: BTreeMap<RequestId, Case>,
     /// How each case stands, and when no owner would hold it any more.
     cases: BTreeMap<Case, (Standing, Time)>,
@@ -73,6 +79,26 @@ impl Doors {
 
     pub fn clients_of(&self, passage: Passage) -> impl Iterator<Item = ClientId> {
         self.clients.iter().filter(move |(_, theirs)| **theirs == passage).map(|(&client, _)| client)
+    }
+
+    /// Whether the client has come through the door that is shut. It is then [dismissed](Self::dismiss).
+    #[inline]
+    pub fn turns_away(&mut self, client: ClientId, now: Time) -> bool {
+        let is_shut_out = self.shut.is_some() && self.clients.get(&client) == self.shut.as_ref();
+        if is_shut_out {
+            self.turned_away.entry(client).or_insert(now + SCHEMA_WAIT);
+        }
+        is_shut_out
+    }
+
+    /// The clients that have been turned away, and whose connections are to be closed now.
+    pub fn dismiss(
+        &mut self,
+        awaits_schema: impl Fn(ClientId) -> bool,
+        now: Time,
+    ) -> impl Iterator<Item = ClientId> {
+        let is_due = move |&client: &ClientId, until: &mut Time| *until <= now || !awaits_schema(client);
+        self.turned_away.extract_if(.., is_due).map(|(client, _)| client)
     }
 
     /// Whether this lookup need wait no longer, by the owner's word or by the time. The owner is asked if that is due.

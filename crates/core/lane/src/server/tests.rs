@@ -4,7 +4,7 @@ use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::Request;
 use ledger::{ClusterId, ClusterSettings, Incarnation, Owner, Replication, Time};
 use records::catalogue::Question;
-use topics::{Address, Event, Events, Habits};
+use topics::{Address, ClientQuirks, Event, Events};
 
 use super::*;
 use crate::traffic::{Limits, Pacing, Traffic, Work};
@@ -75,7 +75,7 @@ impl<const LETTER: u8> Speaks<Sockets> for Letter<LETTER> {
         lent: &mut Lent<impl crate::Others<Sockets>, Sockets>,
     ) {
         if !std::mem::replace(self.0.get_mut(client).unwrap(), true) {
-            lent.lane.client_identified(client, "", Habits::default(), None);
+            lent.lane.client_identified(client, "", ClientQuirks::default(), None);
         }
         let (lane, wires) = &mut lent.with(self);
         lane.ping(to, wires);

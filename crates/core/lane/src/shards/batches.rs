@@ -3,8 +3,8 @@
 //! A message's shard, topic and subscription are seldom in a cache, and each is found only through the last. So the memory
 //! for a whole batch is [asked for in passes](Pass), before any of it is worked on. See `journal/flat-path.md`.
 
-use ledger::ShardId;
-use ledger::owner::{Env, ShardLog};
+use ledger::owner::{Env, Notice, ShardLog};
+use ledger::{Key, ShardId};
 use smallvec::SmallVec;
 use topics::{Address, ClientId, Errand, Events, Pass, Request, prefetch};
 
@@ -13,11 +13,13 @@ use super::gathered::BATCH_MAX;
 use super::owned::{Open, OwnedShard};
 use super::routes::Route;
 
+/// A batch of confirmations ends once it has this many tickets. Each may need a hundred lines of memory.
+const BATCH_TICKETS: u64 = 24;
+
 impl Shards {
     /// Takes a client's request, and carries it out unless it can wait for others.
     #[inline]
     pub fn gather(&mut self, address: Address, request: Request, env: &Env, out: &mut impl Events) {
-        self.routes.prefetch_route(address);
         if !self.gathered.add(address, request, &self.room) {
             self.run_gathered(env, out);
         }
@@ -36,6 +38,8 @@ impl Shards {
         }
         let mut requests = self.gathered.take();
         let mut errands = SmallVec::<[(ShardId, Errand); BATCH_MAX]>::new();
+        // A load that misses the TLB holds up all that follows it, so each of these steps is a short loop of its own.
+        requests.iter().for_each(|&(address, _)| self.routes.prefetch_route(address));
         for (address, request) in &requests {
             if let Some(Route { shard, handle }) = self.routes.get(*address) {
                 let is_send = matches!(request, Request::Send(..));
@@ -43,11 +47,31 @@ impl Shards {
             }
         }
         errands.dedup();
+        errands.iter().for_each(|&(_, errand)| errand.prefetch_attachment(&self.shared));
         self.prefetch(errands.iter().copied(), out);
         for (address, request) in requests.drain(..) {
             self.on_request(address, request, env, out);
         }
         self.gathered.reuse(requests);
+    }
+
+    /// Asks for the memory of as many of the first notices as make a batch, and returns how many that is.
+    #[inline]
+    pub(super) fn prefetch_notices(&self, notices: &[(Key, Notice)], out: &mut impl Events) -> usize {
+        let mut errands = SmallVec::<[(ShardId, Errand); BATCH_MAX]>::new();
+        let (mut taken, mut confirmed) = (0, 0);
+        while let Some((key, notice)) = notices.get(taken)
+            && taken < BATCH_MAX
+            && confirmed < BATCH_TICKETS
+        {
+            taken += 1;
+            if let Notice::Stored(tickets) = notice {
+                confirmed += tickets.end.0.saturating_sub(tickets.start.0);
+                errands.push((key.shard, Errand::Confirmation(tickets.end)));
+            }
+        }
+        self.prefetch(errands.iter().copied(), out);
+        taken
     }
 
     /// Asks for the memory that the first [`BATCH_MAX`] of these errands will need. It changes nothing.
@@ -66,6 +90,7 @@ impl Shards {
         batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Topic, errand, out));
         batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Parties, errand, out));
         batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Details, errand, out));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Leaves, errand, out));
     }
 
     #[inline(always)]

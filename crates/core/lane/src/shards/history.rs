@@ -124,6 +124,8 @@ impl History {
             generation = %log.open().id,
             reason = ?owned.reason,
             claimed = ?(owned.report.claimed - owned.claimed_at),
+            decided = ?(owned.report.decided - owned.claimed_at),
+            copied = ?(owned.report.copied - owned.claimed_at),
             opened = ?(owned.report.opened - owned.claimed_at),
             ?took,
             "serving a shard"

@@ -50,7 +50,7 @@ impl Routes {
         self.0.prefetch(client);
     }
 
-    /// Asks for the route of a request that has just been read, and is to wait for its batch.
+    /// Asks for the route of a request whose batch is about to be carried out.
     #[inline]
     pub fn prefetch_route(&self, address: Address) {
         if let Some(routes) = self.0.get(address.client) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledger::ShardId;
 use ledger::log::Log;
 use ledger::owner::Env;
+use probe::Bug;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -31,16 +32,22 @@ pub fn recount(table: &ShardTable, env: &mut Env) {
     }
 }
 
-/// Rolls one shard if a node has too few seats.
+/// Rolls one shard if a node has too few seats. A lane that shares nodes has one stream on a substitute too, so it waits
+/// until it can [`gather`] all its shards.
 pub fn spread(table: &mut ShardTable, env: &mut Env) {
-    if !env.rng.random_bool((SPREADING_LANES / env.rank.lanes as f64).min(1.0)) {
+    if !env.rng.random_bool((SPREADING_LANES / env.rank.lanes as f64).min(1.0)) || env.shares_nodes() {
         return;
     }
     let Some(underused) = env.underused_node() else { return };
     let is_elsewhere =
         |open: &Open| open.log.open().seats.iter().flatten().all(|seat| seat.node != underused);
-    let candidates = table.iter().filter(|owned| owned.open().is_some_and(is_elsewhere));
-    let chosen = candidates.map(|owned| owned.id).choose(&mut env.rng);
+    let candidates = || table.iter().filter(|owned| owned.open().is_some_and(is_elsewhere));
+    // A request may wait for a second. Those that piled up meanwhile would all take the node, and leave another as empty.
+    let is_on_its_way = candidates().filter_map(OwnedShard::open).any(|open| open.log.awaits_roll());
+    if is_on_its_way && !probe::planted(Bug::SpreadAllAtOnce) {
+        return;
+    }
+    let chosen = candidates().map(|owned| owned.id).choose(&mut env.rng);
     request_roll(table, chosen);
 }
 
@@ -51,7 +58,7 @@ pub fn gather(table: &mut ShardTable, env: &mut Env) {
         return;
     }
     let Some(only) = env.only_seats() else { return };
-    let youth = Duration::from_secs(env.tuning.roll_age_seconds) / 4;
+    let youth = Duration::from_secs(env.tuning.roll_age_seconds) / if env.shares_nodes() { 60 } else { 4 };
     let is_astray = |Open { log, .. }: &Open| {
         log.age(env).is_some_and(|age| age >= youth)
             && log.open().seats.iter().flatten().any(|seat| !only.contains(&seat.node))

@@ -91,7 +91,7 @@ impl Env {
     }
 
     /// Whether the holder runs, on that disk, and is to stay.
-    fn keeps(&self, holder: &Holder) -> bool {
+    pub(super) fn keeps(&self, holder: &Holder) -> bool {
         self.nodes.get(&holder.node).is_some_and(|node| {
             node.record.state == StorageState::Active
                 && node.occupant().is_some_and(|run| run.disk == holder.disk)
@@ -218,12 +218,13 @@ impl Archiver {
     }
 
     /// Returns whether the shard should roll.
-    pub fn tick(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
+    pub fn tick(&mut self, writer: &mut Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
         let (now, confirmed) = (env.now.time, writer.confirmed());
         let earlier = mem::replace(&mut self.counted, confirmed);
         env.uploads.note_written(upload::weight(confirmed) - upload::weight(earlier), now);
         self.patrol.tick(self.first.shard, closed, &self.tuning, env);
-        self.scrubber.tick(writer.key(), closed, &self.tuning, env);
+        let leaving = self.upload.as_ref().filter(|upload| upload.is_last_look && !self.stays_on_disks);
+        self.scrubber.tick(writer, closed, leaving.map(|it| it.name.key.generation), &self.tuning, env);
         let mut wants_roll = false;
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
@@ -286,7 +287,7 @@ impl Archiver {
                 self.mark = Some((env.ask_meta(Some(open.shard), MetaRequest::Archive(mark)), mark));
             }
             (None, Some(record)) if env.uploads.has_room() => {
-                let weight = record.ledgers.values().copied().map(upload::weight).sum();
+                let weight = record.ledgers.iter().map(|(_, extent)| upload::weight(extent)).sum();
                 let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
                 let is_new = record.archived.is_none() && record.id >= self.first.generation;
                 self.stays_on_disks = ordinary.is_none();
@@ -310,7 +311,7 @@ impl Archiver {
         closed: &'a [ClosedGeneration],
         env: &Env,
     ) -> Vec<&'a ClosedGeneration> {
-        let state = closed.iter().position(|record| record.ledgers.contains_key(&LedgerId::STATE));
+        let state = closed.iter().position(|record| record.ledgers.contains(LedgerId::STATE));
         let recent = closed.len().saturating_sub(self.tuning.generations_on_disk);
         let is_overdue = self.short_since.is_some_and(|since| env.now.time - since >= self.tuning.absence);
         let (mut has_short, mut unwanted) = (false, Vec::new());
@@ -330,7 +331,7 @@ impl Archiver {
                 unwanted.push(record);
             } else {
                 // The generation of the snapshot itself has neither, or each snapshot would call for the next.
-                self.is_held_up |= record.ledgers.keys().any(|ledger| ledger.is_topic())
+                self.is_held_up |= record.ledgers.ids().any(|ledger| ledger.is_topic())
                     || record.holders().any(|holder| env.has_lost(holder));
             }
         }

@@ -38,7 +38,7 @@ impl BucketRead {
             return None;
         }
         let later = history[history.partition_point(|record| record.last() <= name.last)..].iter();
-        let later = later.filter(|record| !record.is_on_disks() && record.ledgers.contains_key(&span.ledger));
+        let later = later.filter(|record| !record.is_on_disks() && record.ledgers.contains(span.ledger));
         let later =
             later.filter_map(|record| record.archive_name(name.key.shard)).take(ArchiveRead::AHEAD_MAX);
         let ahead = (class == Class::Backlog).then(|| later.take_while(|_| more.is_none()).collect());

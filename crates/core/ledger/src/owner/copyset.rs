@@ -104,7 +104,7 @@ fn stretch(members: &[Member], rank: Rank, seats: usize) -> BTreeMap<NodeName, f
 const SLIVER: f64 = 1e-6;
 
 /// Its fraction, in 64 bits.
-const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+pub(super) const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// In an order that every lane agrees on, with each rack's nodes spread evenly through it.
 ///
@@ -141,7 +141,7 @@ fn laid_out(members: Vec<Member>, seats: usize, period: u64, level: Level) -> Ve
     placed.into_iter().map(|(_, member)| member).collect()
 }
 
-fn draw(name: &str, period: u64) -> u32 {
+pub(super) fn draw(name: &str, period: u64) -> u32 {
     let word = (period << 32 | u64::from(crc32c::crc32c(name.as_bytes()))).wrapping_mul(GOLDEN_RATIO);
     ((word ^ word >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32) as u32
 }

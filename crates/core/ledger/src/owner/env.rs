@@ -7,15 +7,16 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
+use super::consolidation::Consolidation;
 use super::rolls::{RollTurn, Rolls};
 use super::streams::{Notice, Pacing, Streams};
 use super::uploads::Uploads;
 use super::{Nodes, Rank};
 use crate::archive::ArchiveRequest;
 use crate::meta::{MetaId, MetaRequest};
-use crate::protocol::Appended;
+use crate::protocol::{Appended, Load};
 use crate::roll_call::RollCall;
-use crate::{ClusterId, Key, Level, NodeName, Now, Replication, ShardId, Timeouts, racks};
+use crate::{ClusterId, Key, Level, NodeName, Now, Replication, ShardId, Timeouts, WallTime, racks};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +42,10 @@ pub struct LogTuning {
     pub frame_bytes: usize,
     /// Even a link that answers nothing may have this much on its way.
     pub window_bytes_min: u64,
+    /// Busy lanes share as few storage nodes as take at most this much each. Zero turns that off.
+    pub node_bytes_per_second: u64,
+    /// Beside the nodes that it writes to, a lane keeps in touch with so many that could take their seats.
+    pub spare_nodes: usize,
     /// Present if the broker has a bucket.
     pub archive: Option<ArchiveTuning>,
 }
@@ -89,8 +94,17 @@ impl Default for LogTuning {
             append_bytes: 1 << 20,
             frame_bytes: 1 << 20,
             window_bytes_min: 16 << 10,
+            node_bytes_per_second: 48 << 20,
+            spare_nodes: 24,
             archive: None,
         }
+    }
+}
+
+impl LogTuning {
+    /// The period of the [ring](super::copyset) that this moment is in.
+    pub(super) fn period(&self, wall: WallTime) -> u64 {
+        wall.0 / 1000 / self.roll_age_seconds.max(1)
     }
 }
 
@@ -116,6 +130,8 @@ pub struct Env {
     pub rank: Rank,
     /// Its broker's. Reads prefer a holder there.
     pub rack: Option<SmolStr>,
+    /// The rack from which another cluster could go on, if there is one.
+    pub far_rack: Option<SmolStr>,
     /// The only source of randomness, so that a simulation replays exactly.
     pub rng: SmallRng,
     /// Requests yet to be sent, each with the shard that waits for its reply.
@@ -125,6 +141,7 @@ pub struct Env {
     pub(super) uploads: Uploads,
     pub(super) streams: Streams,
     pub(super) rolls: Rolls,
+    pub(super) consolidation: Consolidation,
     /// Each merge that is under way holds a clone.
     pub(super) merge_permits: Arc<()>,
     /// The same for the steps of scrubs.
@@ -147,12 +164,14 @@ impl Env {
             roll_call: RollCall::default(),
             rank: Rank::ALONE,
             rack: None,
+            far_rack: None,
             streams: Streams::new(SmallRng::seed_from_u64(!seed).random()),
             rng,
             meta_requests: Vec::new(),
             archive_requests: Vec::new(),
             uploads: Uploads::default(),
             rolls: Rolls::default(),
+            consolidation: Consolidation::default(),
             merge_permits: Arc::default(),
             scrub_permits: Arc::default(),
             next_id: 0,
@@ -202,10 +221,26 @@ impl Env {
     /// Reviews the streams and the nodes. Call it at every heartbeat, and then send [the pings](Nodes::take_pings).
     pub fn tick_streams(&mut self) {
         self.streams.tick(&mut self.nodes, self.now.time);
-        self.nodes.review(self.streams.has_quorum_queue(&self.nodes, self.now.time), self.now.time);
+        self.review_circle();
+        let has_quorum_queue = self.streams.has_quorum_queue(&self.nodes, self.now.time);
+        let spare_seats = self.replication.write_quorum() - self.replication.ack_quorum();
+        self.nodes.review(has_quorum_queue, spare_seats, self.now.time);
         let windows = self.nodes.iter().filter(|(_, node)| node.seats > 0).map(|(_, node)| &node.window);
         let widest = windows.map(|window| window.frame_bytes(self.tuning.window_bytes_min)).max();
         self.streams.frame_bytes = widest.map_or(usize::MAX, |bytes| bytes as usize);
+        self.review_sharing();
+    }
+
+    /// What to tell a node that is being pinged, if anything.
+    pub fn load_for(&mut self, node: &str) -> Option<Load> {
+        let load = self.consolidation.load().filter(|_| self.level >= Level::TWO)?;
+        let told = &mut self.nodes.get_mut(node)?.told_load;
+        (std::mem::replace(told, load) != load).then_some(load)
+    }
+
+    /// Takes a node's answer to that.
+    pub fn on_load(&mut self, sum: Load) {
+        self.consolidation.on_sum(sum);
     }
 
     /// Acts on the write links that have opened or closed. There may be [notices](Self::take_notices) afterwards.

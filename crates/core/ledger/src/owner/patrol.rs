@@ -66,7 +66,7 @@ impl Patrol {
     fn choose_read_back(&mut self, records: &[&ClosedGeneration], period: u64, generations: u64) {
         let before = self.last_period.replace(period).unwrap_or(period.saturating_sub(PERIODS_INHERITED));
         for record in records {
-            let bytes: u64 = record.ledgers.values().map(|extent| extent.bytes).sum();
+            let bytes: u64 = record.ledgers.bytes();
             let share = bytes.div_ceil(BYTES_PER_PERIOD).clamp(1, PERIODS_MAX);
             let round_of = |period: u64| (period / share).wrapping_add(record.id.0) / generations.max(1);
             if round_of(before) != round_of(period) && !self.due.contains(&record.id) {

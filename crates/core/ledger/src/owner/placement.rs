@@ -26,6 +26,8 @@ struct Candidate {
     /// It has not just answered, so it may have gone unnoticed.
     is_unheard: bool,
     is_substitute: bool,
+    /// Other nodes are shared, and to write to this one would cost a further sync in every beat.
+    is_resting: bool,
     crowding: f64,
 }
 
@@ -102,16 +104,20 @@ impl Env {
         self.health_for_seats(node) == Health::Good && self.may_have_seats(node)
     }
 
-    fn may_have_seats(&self, node: &Node) -> bool {
+    pub(super) fn may_have_seats(&self, node: &Node) -> bool {
         self.nodes.racks().admits(self.replication, node.record.rack.as_ref(), [])
     }
 
-    /// How well a node would take a new generation. Only a member takes one, only under the roll call it signed, and not
-    /// while it is silent.
+    /// How well a node would take a new generation.
     fn health_for_seats(&self, node: &Node) -> Health {
+        if node.is_silent() { Health::Down } else { self.health_if_it_answers(node) }
+    }
+
+    /// Only a member takes a generation, and only under the roll call it signed.
+    pub(super) fn health_if_it_answers(&self, node: &Node) -> Health {
         let Standing { is_member, signed, .. } = node.record.standing;
         let is_eligible = self.roll_call.is_over && is_member && signed == self.roll_call.id;
-        if is_eligible && !node.is_silent() { self.health_if_staying(node) } else { Health::Down }
+        if is_eligible { self.health_if_staying(node) } else { Health::Down }
     }
 
     /// A draining node takes nothing new, however few others are left. Once no generation names it, an operator is told that
@@ -246,10 +252,11 @@ impl Env {
     }
 
     /// Every node that can take entries: the copyset, least crowded first; then the substitutes that the
-    /// lane already uses; then the rest. All that have just answered come before any that has not.
+    /// lane already uses; then the rest, and of those the resting ones last. All that have just answered come before any that has not.
     fn candidates(&mut self) -> Vec<Candidate> {
         let shares = self.shares();
         let roomiest = self.roomiest();
+        let shared = self.shared_nodes().map(|heads| Vec::from_iter(heads.concat().into_iter().cloned()));
         let mut candidates = Vec::new();
         for (name, node) in self.nodes.iter() {
             let health = self.health_for_seats(node);
@@ -270,18 +277,26 @@ impl Env {
                     health,
                     is_unheard: !node.has_just_spoken(self.now.time),
                     is_substitute: share.is_none(),
+                    is_resting: shared.as_ref().is_some_and(|shared| !shared.contains(name)),
                     crowding,
                 });
             }
         }
-        let class = |it: &Candidate| (it.is_unheard, it.is_substitute);
+        let class = |it: &Candidate| (it.is_unheard, it.is_substitute, it.is_resting);
         candidates.sort_by(|a, b| class(a).cmp(&class(b)).then(a.crowding.total_cmp(&b.crowding)));
         candidates
     }
 
     /// A dead node keeps its place on the ring. Its load then spreads over a substitute for each lane, where closing
     /// the ring would put it all on its neighbours.
-    fn shares(&self) -> BTreeMap<NodeName, f64> {
+    pub(super) fn shares(&self) -> BTreeMap<NodeName, f64> {
+        let period = self.tuning.period(self.now.wall);
+        self.shared_set().unwrap_or_else(|| {
+            copyset::shares(self.members(), self.rank, self.replication.seats(), period, self.level)
+        })
+    }
+
+    pub(super) fn members(&self) -> Vec<Member<'_>> {
         let roomiest = self.roomiest();
         let is_active = |node: &Node| node.record.state == StorageState::Active && self.may_have_seats(node);
         let active = self.nodes.iter().filter(|(_, node)| is_active(node));
@@ -290,8 +305,7 @@ impl Env {
             rack: node.record.rack.as_ref(),
             arc: room(node, roomiest),
         });
-        let period = self.now.wall.0 / 1000 / self.tuning.roll_age_seconds.max(1);
-        copyset::shares(members.collect(), self.rank, self.replication.seats(), period, self.level)
+        members.collect()
     }
 
     fn roomiest(&self) -> u64 {
@@ -309,14 +323,14 @@ fn room(node: &Node, roomiest: u64) -> f64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::super::{LogTuning, Rank};
     use super::*;
     use crate::protocol::{Status, Welcome};
     use crate::{DiskId, Incarnation, Now, Replication, StorageRecord, WallTime};
 
     /// A lane that is connected to these nodes, which are equally roomy. A name begins with its rack.
-    fn env(seats: u8, names: &[&str]) -> Env {
+    pub fn env(seats: u8, names: &[&str]) -> Env {
         let replication = Replication::new(seats, 3, 2).unwrap();
         let mut env = Env::new(Now::default(), replication, LogTuning::default(), Default::default(), 1);
         env.roll_call.is_over = true;

@@ -128,6 +128,10 @@ impl Roller {
         matches!(self.phase, Phase::Idle) && !self.requested && self.absent_since.is_none()
     }
 
+    pub fn is_requested(&self) -> bool {
+        self.requested
+    }
+
     pub fn request(&mut self) {
         self.requested = true;
     }

@@ -2,7 +2,8 @@
 //!
 //! A shard confirms nothing during its swap. When a node dies, hundreds want to roll at once, and each would stall for as
 //! long as the metadata store takes over all of them. So they take turns, and go on confirming while they wait. A turn also
-//! waits until every node has just answered or is known to be silent, so that no seat goes to one that has gone unnoticed.
+//! waits until every node of the lane's circle has just answered or is known to be silent, so that no seat goes to one that
+//! has gone unnoticed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -7,6 +7,7 @@ use probe::Bug;
 
 use super::archiver::{Archiver, Unarchived};
 use super::consent::ConsentRequest;
+use super::far::FarCopies;
 use super::merge::Merger;
 use super::moved_seats::MovedSeats;
 use super::reader::{Generations, Reader};
@@ -52,6 +53,7 @@ pub struct ShardLog {
     /// A read of the closed generations, to learn where repair has moved their seats.
     refresh: Option<MetaId>,
     moved_seats: MovedSeats,
+    far: FarCopies,
     /// The oldest unconfirmed ticket at the last tick, and since when it has been.
     waiting: Option<(Ticket, Time)>,
 }
@@ -65,8 +67,7 @@ impl ShardLog {
         env: &mut Env,
     ) -> Self {
         let open = record.value.open.clone().expect("a takeover opens a generation");
-        let (mut closed, leftovers) = volume::sort_out(closed);
-        closed.iter_mut().for_each(pack);
+        let (closed, leftovers) = volume::sort_out(closed);
         let archiver = env
             .tuning
             .archive
@@ -74,6 +75,7 @@ impl ShardLog {
         let mut log = Self {
             shard,
             uncut_from: open.id,
+            far: FarCopies::new(open.id),
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
@@ -185,6 +187,16 @@ impl ShardLog {
         oldest.map_or(self.open().id, |record| *record.stands_for().start())
     }
 
+    /// The first generation that may be neither in the bucket nor in the far rack, once that [has answered](Env::has_far_rack_answered).
+    pub fn first_not_far(&self, env: &Env) -> GenerationId {
+        self.far.first_lacking(&self.closed, self.open(), env)
+    }
+
+    /// Takes [`Notice::Missed`] for the far rack's sake, to which closed generations matter too.
+    pub fn note_missed(&mut self, key: Key, node: &str, env: &Env) {
+        self.far.on_missed(key.generation, node, env);
+    }
+
     /// During a hand-over, a generation on the disks counts as [archived](Self::archived_below) only once it has been read
     /// back. A flush must follow its beginning.
     pub fn set_handing_over(&mut self, is_handing_over: bool) {
@@ -221,6 +233,11 @@ impl ShardLog {
     /// Whether the swap that closes the open generation is under way. Nothing is sent or confirmed meanwhile.
     pub fn is_rolling(&self) -> bool {
         self.roller.is_swapping()
+    }
+
+    /// Whether a roll has been asked for, and has not yet been made.
+    pub fn awaits_roll(&self) -> bool {
+        self.roller.is_requested()
     }
 
     /// Panics if the log's state contradicts itself. It walks all that is unconfirmed, so it is for tests.
@@ -295,6 +312,7 @@ impl ShardLog {
             && self.trimmer.is_quiet()
             && self.merging().is_none()
             && self.archiver.as_ref().is_none_or(|archiver| archiver.is_quiet())
+            && !self.far.has_hole_in(self.open().id)
             && is_settled
     }
 
@@ -314,7 +332,9 @@ impl ShardLog {
         }
         let mut wants_fresh_holders = false;
         if let Some(archiver) = &mut self.archiver {
-            if archiver.tick(&self.writer, &self.closed, env) && self.impasse.is_none() {
+            let mends_hole = archiver.unarchived.generations < 2
+                && self.far.wants_roll(self.writer.key().generation, now - self.roller.opened_at(), env);
+            if (archiver.tick(&mut self.writer, &self.closed, env) || mends_hole) && self.impasse.is_none() {
                 self.roller.request();
             }
             let records = self.closed.iter().chain(&self.trimmer.leftovers).chain(self.merger.draft());
@@ -323,7 +343,7 @@ impl ShardLog {
             wants_fresh_holders = archiver.reader.take_wants_fresh_holders();
         }
         self.roller.consider(&self.writer, env);
-        let has_noted = self.trimmer.note(&mut self.writer, &self.closed);
+        let has_noted = self.trimmer.note(&mut self.writer, &self.closed, now);
         self.trimmer.tick(
             &self.writer,
             self.roller.record().value.epoch,
@@ -478,11 +498,10 @@ impl ShardLog {
     ) {
         let completed = self.merger.on_rolled(written.as_deref(), env.now.time);
         match (written, completed) {
-            (Some(mut volume), Some(draft)) => {
+            (Some(volume), Some(draft)) => {
                 probe::reached("merge: a volume is put in force");
                 events.push(LogEvent::Merged(volume.id));
                 self.reader.follow_merge(&draft);
-                pack(&mut volume);
                 self.closed.push(*volume);
                 let (history, sources) = volume::sort_out(std::mem::take(&mut self.closed));
                 self.closed = history;
@@ -513,11 +532,6 @@ impl ShardLog {
             events.push(LogEvent::EntriesGivenUp);
         }
     }
-}
-
-/// A map that was filled key by key is half empty, and a record's is kept for as long as its messages are.
-fn pack(record: &mut ClosedGeneration) {
-    record.ledgers = std::mem::take(&mut record.ledgers).into_iter().collect();
 }
 
 impl Log for ShardLog {

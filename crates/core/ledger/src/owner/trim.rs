@@ -4,16 +4,21 @@
 //! generation's [contents](crate::contents) have it, nor, if there is a [bucket](crate::archive), before that has the
 //! generation. The one exception is a generation that no restore point can need: see [`ShardLog::cut`](super::ShardLog::cut).
 
+use std::time::Duration;
+
 use super::Env;
 use super::writer::Writer;
 use crate::contents::{self, Trims};
 use crate::log::Ticket;
 use crate::meta::{MetaId, MetaReply, MetaRequest, Trim};
-use crate::{ClosedGeneration, Epoch, GenerationId, LedgerId, volume};
+use crate::{ClosedGeneration, Epoch, GenerationId, LedgerId, Time, volume};
 
 const IN_FLIGHT_MAX: usize = 32;
 /// All of a lane's shards trim at the same moments, and so share their transactions.
 const PERIOD_MICROS: u64 = 1_000_000;
+/// The contents of the generation that has just closed wait this long to go with another trim, such as that of its state.
+/// Each trim rewrites a record, which all its holders then read twice.
+const CONTENTS_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(super) struct Trimmer {
@@ -27,6 +32,8 @@ pub(super) struct Trimmer {
     has_more: bool,
     /// The last generation whose contents were seen to be confirmed.
     described: GenerationId,
+    /// Until when the earlier ones' may wait for another trim.
+    contents_due: Option<Time>,
     /// Records that are no part of the history, and go whole: drafts that were given up, and the sources of volumes.
     pub leftovers: Vec<ClosedGeneration>,
 }
@@ -47,7 +54,7 @@ impl Trimmer {
 
     /// Writes the requested trims into the contents. Earlier generations' contents go once the open one's are confirmed.
     /// Returns whether it has written any.
-    pub fn note(&mut self, writer: &mut Writer, closed: &[ClosedGeneration]) -> bool {
+    pub fn note(&mut self, writer: &mut Writer, closed: &[ClosedGeneration], now: Time) -> bool {
         let is_confirmed = |ticket| writer.oldest_pending().is_none_or(|oldest| ticket < oldest);
         if let Some((_, trims)) = self.noting.take_if(|(ticket, _)| is_confirmed(*ticket)) {
             self.noted.merge(&trims);
@@ -55,7 +62,14 @@ impl Trimmer {
         let open = writer.generation().id;
         if writer.is_described() && std::mem::replace(&mut self.described, open) != open && !closed.is_empty()
         {
-            self.request(LedgerId::CONTENTS, open);
+            // Contents must not pile up in a row of takeovers, nor keep a record that has nothing else.
+            let mut described = closed.iter().filter(|it| it.ledgers.contains(LedgerId::CONTENTS));
+            let may_wait =
+                described.next().is_some_and(|it| it.ledgers.len() > 1) && described.next().is_none();
+            self.contents_due = Some(if may_wait { now + CONTENTS_WAIT } else { now });
+        }
+        if self.contents_due.take_if(|due| *due <= now || !self.requested.is_empty()).is_some() {
+            self.request(LedgerId::CONTENTS, self.described);
         }
         if probe::planted(probe::Bug::TrimWithoutNote) {
             self.noted.merge(&std::mem::take(&mut self.requested));
@@ -80,6 +94,7 @@ impl Trimmer {
         let all =
             [&self.requested, &self.noted].into_iter().chain(self.noting.iter().map(|(_, trims)| trims));
         all.filter(|trims| !trims.is_empty()).any(|trims| !trims.ledgers_in(record).is_empty())
+            || (self.contents_due.is_some() && record.ledgers.contains(LedgerId::CONTENTS))
     }
 
     /// Asks the store for what may go, but spares the sources of the `draft`. The generations from `uncut_from` on wait for
@@ -107,7 +122,7 @@ impl Trimmer {
         };
         if volume::may_delete_leftovers(writer.is_described()) {
             for leftover in &self.leftovers {
-                ask(leftover.id, leftover.ledgers.keys().copied().collect());
+                ask(leftover.id, leftover.ledgers.ids().collect());
             }
         }
         let mut is_done = true;
@@ -139,9 +154,7 @@ impl Trimmer {
         self.leftovers.retain(|leftover| leftover.id != trim.generation);
         self.leftovers.shrink_to(2 * self.leftovers.len());
         if let Some(index) = volume::place_in(closed, trim.generation) {
-            for ledger in &trim.ledgers {
-                closed[index].ledgers.remove(ledger);
-            }
+            closed[index].ledgers.remove(&trim.ledgers);
             if closed[index].ledgers.is_empty() {
                 closed.remove(index);
             }

@@ -145,7 +145,7 @@ impl Upload {
                 self.unread.push_front(Gap { ledger, entries });
             }
         }
-        self.unread.retain(|gap| record.ledgers.contains_key(&gap.ledger));
+        self.unread.retain(|gap| record.ledgers.contains(gap.ledger));
     }
 
     /// Gathers about `weight_max` of the first unread entries.
@@ -157,7 +157,7 @@ impl Upload {
             && let Some(Gap { ledger, entries }) = self.unread.pop_front()
         {
             let mean =
-                record.ledgers.get(&ledger).map_or(0, |extent| extent.bytes / extent.entries) + ENTRY_WEIGHT;
+                record.ledgers.get(ledger).map_or(0, |extent| extent.bytes / extent.entries) + ENTRY_WEIGHT;
             let mut length = (weight_max - weight).div_ceil(mean).min(Gather::ENTRIES_MAX as u64 - count);
             if is_striped {
                 length =

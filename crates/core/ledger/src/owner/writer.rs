@@ -379,12 +379,12 @@ impl Writer {
         write_set.and(seats).len() >= self.replication.ack_quorum()
     }
 
-    /// Starts the wait of new confirmed ends. Returns whether a flush would announce some.
+    /// Starts the wait of new confirmed ends. Returns whether a flush would announce some, or send new tickets.
     pub fn tick(&mut self, env: &Env) -> bool {
         if !self.unannounced.is_empty() {
             self.unannounced_since.get_or_insert(env.now.time);
         }
-        self.must_announce(2 * ANNOUNCE_AFTER, env)
+        self.must_announce(2 * ANNOUNCE_AFTER, env) || self.never_sent < self.end()
     }
 
     /// Whether everything is confirmed and announced.
@@ -454,14 +454,15 @@ impl Writer {
 
     #[inline]
     pub fn prefetch_ledger(&self, ledger: Option<LedgerId>) {
+        const ENTRIES_PREFETCHED: usize = 16;
         let prefetch_ledger = |ledger: LedgerId| prefetch(self.ledgers.as_ptr().wrapping_add(slot(ledger)));
         if let Some(ledger) = ledger {
             return prefetch_ledger(ledger);
         }
-        for entry in self.pending.iter().take(2).filter_map(|pending| pending.entry.as_ref()) {
+        for entry in self.pending.iter().take(ENTRIES_PREFETCHED).filter_map(|pending| pending.entry.as_ref())
+        {
             prefetch_ledger(entry.ledger);
-            // It is about to be delivered. The processor follows a longer one by itself.
-            prefetch(entry.payload.bytes.as_ptr().cast::<[u8; 320]>());
+            crate::prefetch::prefetch_message(&entry.payload.bytes);
         }
     }
 

@@ -9,6 +9,8 @@
 mod appends;
 mod encoding;
 mod gather;
+mod load;
+mod scan;
 
 use std::ops::Range;
 
@@ -19,6 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use self::appends::{Append, AppendRef, Appends, Listing};
 pub use self::encoding::put;
 pub use self::gather::{Gather, MoreEntries};
+pub use self::load::Load;
+pub use self::scan::{Scan, ScanPlace, Scanned};
 use crate::{
     ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Payload,
     RollCallId, Seat, ShardId, Tenure,
@@ -89,6 +93,10 @@ pub enum Request {
     Hold(Vec<Hold>),
     /// Each gets a [`ReadResult`], as a read does.
     Gather(Vec<Gather>),
+    /// What the sender writes. It is answered with [`Reply::Load`].
+    Load(Load),
+    /// It is answered with [`Reply::Scanned`].
+    Scan(Scan),
 }
 
 /// What a storage node sends back. Replies need not come in the order of their requests.
@@ -121,6 +129,10 @@ pub enum Reply {
         /// How long a sync of its journal takes, counting one that is under way.
         sync_micros: u64,
     },
+    /// What all lanes write together, as far as they have told this node.
+    Load(Load),
+    /// The answer to a [`Scan`].
+    Scanned(Scanned),
 }
 
 /// Says who is calling, and for what.

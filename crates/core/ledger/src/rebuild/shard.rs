@@ -165,9 +165,7 @@ impl ShardSurvey {
             }
         }
         contents.closed.retain_mut(|closed| {
-            for ledger in contents.trims.ledgers_in(closed) {
-                closed.ledgers.remove(&ledger);
-            }
+            closed.ledgers.remove(&contents.trims.ledgers_in(closed));
             closed.extra_holders.clear();
             closed.repairs.clear();
             closed.released.clear();

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::catalogue_copy::{Catalogue, Summary};
+use crate::protocol::Gather;
 use crate::roll_call::Notes;
-use crate::{ClusterId, DiskId, EntryId, Holder, Incarnation, Key, NodeName, Ranges};
+use crate::{ClusterId, DiskId, EntryId, Holder, Incarnation, Key, NodeName, Payload, Ranges};
 
 /// A question to a storage node that awaits a rebuild. None changes anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub enum Survey {
     Generations(Vec<Key>),
     /// Answered with [`Finding::Rack`]. It is asked at any level, so release 0.1.0 cannot be surveyed by this build.
     Rack,
+    /// Answered with [`Finding::Entries`]. A promotion reads a far rack in this way if that has restarted without etcd.
+    Entries(Gather),
 }
 
 /// The answer to a [`Survey`].
@@ -31,6 +34,7 @@ pub enum Finding {
     Catalogue(Catalogue),
     Holdings(Vec<Holding>),
     Rack(Option<SmolStr>),
+    Entries(Vec<Payload>),
 }
 
 /// Who a node is, and what its disk has.

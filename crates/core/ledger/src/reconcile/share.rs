@@ -23,7 +23,7 @@ impl ClosedGeneration {
 
     /// Its entries that are neither `held` nor given up.
     pub fn lacking<'a>(&'a self, held: &'a Ranges) -> impl Iterator<Item = Gap> + 'a {
-        let whole = self.ledgers.iter().map(|(&ledger, extent)| Gap { ledger, entries: 0..extent.entries });
+        let whole = self.ledgers.iter().map(|(ledger, extent)| Gap { ledger, entries: 0..extent.entries });
         whole.flat_map(|gap| gap.without(held)).flat_map(|gap| gap.without(&self.lost))
     }
 

@@ -67,7 +67,7 @@ impl ClosedGeneration {
 
     /// The size of its ledgers together.
     pub fn bytes(&self) -> u64 {
-        self.ledgers.values().map(|extent| extent.bytes).sum()
+        self.ledgers.bytes()
     }
 
     /// The record that puts this draft in force, once every seat has vouched for it.
@@ -83,7 +83,7 @@ impl ClosedGeneration {
     pub fn with_unindexed(&self, mut lost: Ranges) -> Ranges {
         for page in lost.get(&LedgerId::INDEX).cloned().into_iter().flatten().flatten() {
             let ledger = LedgerId(page as u32);
-            if let Some(extent) = self.ledgers.get(&ledger) {
+            if let Some(extent) = self.ledgers.get(ledger) {
                 lost.insert(ledger, std::iter::once(0..extent.entries).collect());
             }
         }
@@ -94,7 +94,7 @@ impl ClosedGeneration {
     pub fn places(&self, ledger: LedgerId) -> impl Iterator<Item = Range<EntryId>> {
         self.sources().iter().scan(0, move |end, source| {
             let start = *end;
-            *end += source.ledgers.get(&ledger).map_or(0, |extent| extent.entries);
+            *end += source.ledgers.get(ledger).map_or(0, |extent| extent.entries);
             Some(start..*end)
         })
     }
@@ -108,7 +108,7 @@ impl ClosedGeneration {
     pub fn newest_part(&self, ledger: LedgerId) -> Option<Part> {
         match &self.volume {
             Some(volume) => volume.newest.get(&ledger).copied(),
-            None => Some(Part { generation: self.id, entries: self.ledgers.get(&ledger)?.entries }),
+            None => Some(Part { generation: self.id, entries: self.ledgers.get(ledger)?.entries }),
         }
     }
 }
@@ -119,15 +119,15 @@ pub fn draft(history: &[ClosedGeneration], merged: Range<usize>, seats: Vec<Hold
     let (first, last) = (&sources[0], &sources[sources.len() - 1]);
     let mut ledgers = BTreeMap::<LedgerId, Extent>::new();
     let mut parts = 0;
-    for (&ledger, extent) in sources.iter().flat_map(|source| &source.ledgers) {
+    for (ledger, extent) in sources.iter().flat_map(|source| source.ledgers.iter()) {
         let sum = ledgers.entry(ledger).or_default();
         *sum = Extent { entries: sum.entries + extent.entries, bytes: sum.bytes + extent.bytes };
         parts += 1;
     }
     let index_bytes = ledgers.remove(&LedgerId::INDEX).unwrap_or_default().bytes + parts * PART_BYTES;
     let mut newest = BTreeMap::new();
-    for &ledger in ledgers.keys().filter(|ledger| later.iter().all(|it| !it.ledgers.contains_key(ledger))) {
-        let source = sources.iter().rfind(|source| source.ledgers.contains_key(&ledger));
+    for &ledger in ledgers.keys().filter(|ledger| later.iter().all(|it| !it.ledgers.contains(**ledger))) {
+        let source = sources.iter().rfind(|source| source.ledgers.contains(ledger));
         newest.extend(source.and_then(|source| source.newest_part(ledger)).map(|part| (ledger, part)));
     }
     let pages = ledgers.keys().last().map_or(0, |highest| u64::from(highest.0) + 1);
@@ -145,7 +145,7 @@ pub fn draft(history: &[ClosedGeneration], merged: Range<usize>, seats: Vec<Hold
         closed_at: sources.iter().map(|source| source.closed_at).fold(last.closed_at, Ord::max),
         seats: seats.into_iter().map(Some).collect(),
         extra_holders: Vec::new(),
-        ledgers,
+        ledgers: ledgers.into(),
         repairs: Vec::new(),
         vouched: SeatSet::EMPTY,
         lost: Ranges::new(),
@@ -208,6 +208,6 @@ impl Source {
 
     /// Whether it has pages of its own.
     pub fn is_volume(&self) -> bool {
-        self.ledgers.contains_key(&LedgerId::INDEX)
+        self.ledgers.contains(LedgerId::INDEX)
     }
 }

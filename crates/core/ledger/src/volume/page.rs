@@ -35,7 +35,7 @@ pub fn merge<'a>(
 ) -> Option<Payload> {
     let mut parts = Vec::new();
     for (place, source) in draft.sources().iter().enumerate() {
-        let Some(extent) = source.ledgers.get(&ledger) else { continue };
+        let Some(extent) = source.ledgers.get(ledger) else { continue };
         if source.is_volume() {
             parts.extend(decode(&page_of(place)?.bytes).ok()?);
         } else {

@@ -22,7 +22,7 @@ const ORIGINALS: Range<u64> = 32..16 << 10;
 const LARGE_BYTES: u64 = 64 << 20;
 const LARGE_WAITS_FOR: u32 = 168;
 /// With a bucket, a shard keeps only as many small records as list about this many ledgers together, but no fewer than so
-/// many records. Each listed ledger takes some 10 bytes in etcd and in every roll, and 90 in its broker.
+/// many records. Each listed ledger takes some 10 bytes in etcd and in every roll, and 25 in its broker.
 const BUCKET_LEDGERS: usize = 8 << 10;
 const BUCKET_RECORDS_MIN: usize = 4;
 /// There a merge rewrites only pages, so one source may be this much of it.
@@ -89,7 +89,7 @@ impl Policy {
         (1..history.len()).contains(&self.records)
             && history[..history.len() - self.spared() - 1]
                 .iter()
-                .any(|it| it.ledgers.contains_key(&LedgerId::STATE))
+                .any(|it| it.ledgers.contains(LedgerId::STATE))
     }
 
     /// The records to merge, if the shard has too many, and how many too many that is. None of them `is_busy`.
@@ -161,8 +161,8 @@ impl Policy {
 /// The state ledger is never merged. It moves on by its snapshots.
 fn has_only_topics(record: &ClosedGeneration) -> bool {
     // The ledgers that are no topic's have the lowest ID, and the highest ones.
-    let highest = record.ledgers.keys().rev().take_while(|ledger| !ledger.is_topic());
-    record.ledgers.keys().take(1).chain(highest).all(|&ledger| ledger.is_topic() || ledger == LedgerId::INDEX)
+    let highest = record.ledgers.ids().rev().take_while(|ledger| !ledger.is_topic());
+    record.ledgers.ids().take(1).chain(highest).all(|ledger| ledger.is_topic() || ledger == LedgerId::INDEX)
 }
 
 /// The layout of an ID goes by its generation's format and skips, and must be known without a page.
@@ -201,7 +201,7 @@ mod tests {
             most = most.max(history.len());
             if let Some((chosen, _)) = POLICY.choose(&history, WallTime(hour * HOUR_MILLIS), |_| false) {
                 let volume = draft(&history, chosen, Vec::new()).completed().unwrap();
-                rewritten += volume.ledgers[&LedgerId(1)].bytes;
+                rewritten += volume.ledgers.get(LedgerId(1)).unwrap().bytes;
                 history.push(ClosedGeneration { id: GenerationId(2 * hour + 1), ..volume });
                 history = sort_out(history).0;
             }
@@ -264,7 +264,7 @@ mod tests {
         let spoilers: [fn(&mut ClosedGeneration); 4] = [
             |record| _ = record.lost.insert(LedgerId(1), std::iter::once(0..1).collect()),
             |record| record.format = GenerationFormat::V2,
-            |record| _ = record.ledgers.insert(LedgerId::STATE, Extent::default()),
+            |record| record.ledgers.insert(LedgerId::STATE, Extent::default()),
             |record| record.closed_at = WallTime(0),
         ];
         let mut history: Vec<_> = (1..=20).map(|hour| closed_in(hour, 100)).collect();

@@ -387,7 +387,7 @@ impl Cluster {
     pub fn history(&mut self, broker: Name) -> Vec<String> {
         let mut texts = Vec::new();
         for generation in self.log(broker).closed().to_vec() {
-            for entry in 0..generation.ledgers.get(&TOPIC).map_or(0, |end| end.entries) {
+            for entry in 0..generation.ledgers.get(TOPIC).map_or(0, |end| end.entries) {
                 self.read(broker, generation.id.0, entry);
                 self.wait(300);
                 texts.extend(self.take_read(broker));
@@ -411,7 +411,7 @@ impl Cluster {
     pub fn closed_with_messages(&self) -> Vec<ClosedGeneration> {
         self.closed()
             .into_iter()
-            .filter(|closed| closed.ledgers.keys().any(|&ledger| ledger != LedgerId::CONTENTS))
+            .filter(|closed| closed.ledgers.ids().any(|ledger| ledger != LedgerId::CONTENTS))
             .collect()
     }
 

@@ -98,7 +98,7 @@ fn a_read_that_no_holder_answers_makes_the_owner_look_for_new_holders() {
     let mut cluster = with_three_entries_closed();
     rewrite(&mut cluster, |closed| {
         closed.seats[0].as_mut().unwrap().node = "d".into();
-        closed.ledgers.get_mut(&TOPIC).unwrap().entries = 1;
+        closed.ledgers.insert(TOPIC, ledger::Extent { entries: 1, ..closed.ledgers.get(TOPIC).unwrap() });
     });
     let first_holder = |cluster: &mut Cluster| cluster.log("old").closed()[0].seats[0].clone().unwrap().node;
     cluster.wait(1_000);
@@ -108,7 +108,7 @@ fn a_read_that_no_holder_answers_makes_the_owner_look_for_new_holders() {
     cluster.read("old", 1, 0);
     cluster.wait(500);
     assert_eq!(first_holder(&mut cluster), "d");
-    let entries = cluster.log("old").closed()[0].ledgers[&TOPIC].entries;
+    let entries = cluster.log("old").closed()[0].ledgers.get(TOPIC).unwrap().entries;
     assert_eq!(entries, 3, "the owner knows best which ledgers there are");
 }
 

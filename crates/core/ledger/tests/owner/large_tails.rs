@@ -26,7 +26,7 @@ fn left_with(seats: &[Name]) -> Cluster {
 
 fn assert_all_is_kept(cluster: &Cluster) {
     assert!(cluster.is_serving("new"));
-    assert_eq!(cluster.closed()[0].ledgers[&TOPIC].entries, ENTRIES);
+    assert_eq!(cluster.closed()[0].ledgers.get(TOPIC).unwrap().entries, ENTRIES);
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn a_tail_is_not_fetched_an_entry_at_a_time_however_small_appends_are() {
     cluster.tuning.append_bytes = 9;
     cluster.frames.clear();
     cluster.claim("new");
-    assert_eq!(cluster.closed()[0].ledgers[&TOPIC].entries, 200);
+    assert_eq!(cluster.closed()[0].ledgers.get(TOPIC).unwrap().entries, 200);
     assert!(cluster.frames.len() < 400, "{} frames", cluster.frames.len());
 }
 

@@ -53,7 +53,7 @@ fn failure_10_a_seat_that_missed_entries_gets_a_closed_record_to_repair_from() {
 
     cluster.wait(1500);
     let closed = &cluster.closed()[0];
-    assert_eq!(closed.ledgers[&TOPIC].entries, 1);
+    assert_eq!(closed.ledgers.get(TOPIC).unwrap().entries, 1);
     assert!(closed.seats.iter().flatten().any(|holder| holder.node == "c"));
 }
 
@@ -256,7 +256,7 @@ fn long_contents_are_written_in_parts() {
     let cut = cluster.cut("old").unwrap();
     assert_eq!(cut.records(Default::default(), Default::default()).unwrap().0.len(), 2);
     cluster.claim("new");
-    let written = cluster.closed().pop().unwrap().ledgers[&ledger::LedgerId::CONTENTS];
+    let written = cluster.closed().pop().unwrap().ledgers.get(ledger::LedgerId::CONTENTS).unwrap();
     assert!(written.entries > 2 && written.bytes <= 45 * written.entries, "{written:?}");
     assert_eq!(cluster.history("new").len(), 21);
 }

@@ -131,6 +131,11 @@ impl Account {
         Ok(Self { usage, revisions, is_being_cleared: !read.reads[2].is_empty() })
     }
 
+    /// When each stripe was last written.
+    pub fn revisions(&self) -> [Revision; STRIPES] {
+        self.revisions
+    }
+
     /// The quota in force.
     pub fn quota(&self) -> Amounts {
         self.usage.quota()

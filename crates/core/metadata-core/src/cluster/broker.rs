@@ -27,11 +27,7 @@ pub async fn answer(
             )
         }
         MetaRequest::Trim(trim) => {
-            let remove = |record: &mut ClosedGeneration| {
-                for ledger in &trim.ledgers {
-                    record.ledgers.remove(ledger);
-                }
-            };
+            let remove = |record: &mut ClosedGeneration| record.ledgers.remove(&trim.ledgers);
             edit(store, trim.shard, trim.epoch, trim.open, trim.generation, trim.has_bucket, remove).await?
         }
         MetaRequest::Archive(mark) => {

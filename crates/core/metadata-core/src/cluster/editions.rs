@@ -36,8 +36,7 @@ pub(crate) async fn may_predate_pledges(store: &impl Store) -> Result<bool, Erro
     if running(store).await?.values().any(Option::is_none) {
         return Ok(true);
     }
-    let first = |prefix: &str| Op::Page { prefix: prefix.into(), from: prefix.into(), limit: 1 };
-    let read = store.transact(Txn::of([key::BROKERS, key::SHARDS].map(first))).await?;
+    let read = store.transact(Txn::of([key::BROKERS, key::SHARDS].map(Op::first_under))).await?;
     Ok(read.reads[0].is_empty() && !read.reads[1].is_empty())
 }
 

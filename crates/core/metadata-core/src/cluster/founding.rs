@@ -83,8 +83,8 @@ fn judge_nodes(
 /// Whether the cluster has opened a generation, or has come from a rebuild or an upgrade.
 pub(crate) async fn is_used(store: &impl Store) -> Result<bool, Error> {
     let rebuilt = store.get::<RollCallId>(key::REBUILT.into()).await?;
-    let has_signs = rebuilt.is_none_or(|call| call.value != RollCallId::NONE)
-        || !lineage::newest(store).await?.is_empty();
+    let has_signs =
+        rebuilt.is_none_or(|call| call.value != RollCallId::NONE) || lineage::has_begun(store).await?;
     Ok(has_signs && !is_half_rebuilt(store).await?)
 }
 
@@ -99,7 +99,7 @@ async fn strangers(store: &impl Store) -> Result<BTreeMap<NodeName, ClusterId>, 
 
 /// Notes in a store that has no shards that a storage node of the cluster `ours` was sent there.
 pub async fn note_stranger(store: &impl Store, node: &str, ours: ClusterId) -> Result<(), Error> {
-    if lineage::newest(store).await?.is_empty() {
+    if !lineage::has_begun(store).await? {
         store.transact(Txn::of([Op::put(format!("{}{node}", key::STRANGERS), &ours)])).await?;
     }
     Ok(())

@@ -84,6 +84,14 @@ pub(crate) async fn newest(store: &impl Store) -> Result<Vec<Key>, Error> {
     Ok(shard_records(store).await?.into_iter().flat_map(of_shard).collect())
 }
 
+/// Whether any shard has a [newest] generation. Every broker asks at its start, and the first record nearly always says.
+pub(crate) async fn has_begun(store: &impl Store) -> Result<bool, Error> {
+    match store.transact(Txn::of([Op::first_under(key::SHARDS)])).await?.record::<ShardRecord>(0)? {
+        None => Ok(false),
+        Some(first) => Ok(first.value.open.is_some() || !newest(store).await?.is_empty()),
+    }
+}
+
 /// The evidence against each shard that is stopped.
 pub async fn forks(store: &impl Store) -> Result<Vec<Fork>, Error> {
     Ok(shard_records(store).await?.into_values().filter_map(|record| record.fork.map(|fork| *fork)).collect())

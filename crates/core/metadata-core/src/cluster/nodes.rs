@@ -151,6 +151,12 @@ pub async fn brokers(store: &impl Store) -> Result<BTreeMap<NodeName, BrokerReco
     items.iter().map(|item| Ok((item.key[key::BROKERS.len()..].into(), item.decode()?))).collect()
 }
 
+/// The name of the first of those. Every broker asks this now and then, so it reads no other's record.
+pub async fn first_broker(store: &impl Store) -> Result<Option<NodeName>, Error> {
+    let read = store.transact(Txn::of([Op::first_under(key::BROKERS)])).await?;
+    Ok(read.reads[0].first().map(|item| item.key[key::BROKERS.len()..].into()))
+}
+
 /// The storage nodes that are running.
 pub async fn present_nodes(store: &impl Store) -> Result<BTreeSet<NodeName>, Error> {
     let items = store.list(key::PRESENCE.into()).await?;

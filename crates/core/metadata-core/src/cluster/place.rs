@@ -11,7 +11,7 @@ use crate::{Error, copy, key, roll_call};
 pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Error> {
     let is_copy = store.get::<u64>(key_of(disk)).await?.is_some_and(|before| before.value != place);
     let mut ops = vec![Op::put(key_of(disk), &place)];
-    if is_copy && !roll_call::read(store).await?.call.is_over {
+    if is_copy && !roll_call::present(store).await?.is_over {
         ops.push(Op::put(key::PUT_BACK.into(), &place));
     }
     store.transact(Txn::of(ops)).await.map(drop)

@@ -146,6 +146,11 @@ pub async fn version(store: &impl Store) -> Result<Version, Error> {
     Ok(Version { roll_call: latest(&read)?.id, revision: read.revision })
 }
 
+/// The latest roll call alone. Unlike [`read`], it costs the same in a cluster of any size.
+pub async fn present(store: &impl Store) -> Result<RollCall, Error> {
+    latest(&store.transact(Txn::of(reads())).await?)
+}
+
 /// Reads the roll call and the storage nodes.
 pub async fn read(store: &impl Store) -> Result<Roll, Error> {
     Ok(Reading::vouched(store).await?.roll)
@@ -154,11 +159,19 @@ pub async fn read(store: &impl Store) -> Result<Roll, Error> {
 /// Carries out a node's [signature](ledger::reconcile::Question::Sign).
 pub(crate) async fn sign(store: &impl Store, signature: &Signature, watermarks: &[Key]) -> Result<(), Error> {
     lineage::check(store, &signature.signer.node, watermarks).await?;
-    loop {
-        let reading = Reading::vouched(store).await?;
-        let Some(edit) = reading.roll.next_edit(signature) else { return Ok(()) };
-        reading.edit(store, edit, signature.random).await?;
+    let mut reading = Reading::vouched(store).await?;
+    while let Some(edit) = reading.roll.next_edit(signature) {
+        // The last to sign ends a roll call, and founders count each other, so those must see what others did meanwhile.
+        // Otherwise each edit is guarded by all that it rests on, and the roll is as long as the cluster is large.
+        let is_settled = reading.roll.call.is_over && !reading.roll.is_being_founded();
+        match edit {
+            Edit::Nodes(nodes) if is_settled && reading.replace(store, &nodes).await? => continue,
+            Edit::Nodes(_) if is_settled => {}
+            edit => _ = reading.edit(store, edit, signature.random).await?,
+        }
+        reading = Reading::vouched(store).await?;
     }
+    Ok(())
 }
 
 /// Goes on without the nodes that are awaited in `seen`, or that its joiners and pledges wait for. Returns false, having done
@@ -296,6 +309,21 @@ impl Reading {
             }
         };
         self.write(store, ops).await
+    }
+
+    /// Replaces these nodes' records in the store and in this reading, unless one has changed.
+    async fn replace(
+        &mut self,
+        store: &impl Store,
+        nodes: &[(NodeName, StorageRecord)],
+    ) -> Result<bool, Error> {
+        let puts = nodes.iter().map(|(name, node)| Op::put(key::storage(name), node));
+        let outcome = store.transact(self.guarded(puts)).await?;
+        for (name, node) in nodes.iter().filter(|_| outcome.guards_held) {
+            self.revisions.insert(key::storage(name), outcome.revision);
+            self.roll.nodes.insert(name.clone(), node.clone());
+        }
+        Ok(outcome.guards_held)
     }
 
     async fn write(&self, store: &impl Store, ops: impl IntoIterator<Item = Op>) -> Result<bool, Error> {

@@ -1,6 +1,6 @@
 //! How the catalogue keeps one history, although the store may be restored.
 //!
-//! While a roll call is under way, nobody [reads or changes](crate::curfew) the catalogue, and no node copies it. Before a
+//! While a roll call is under way, nobody [reads or changes](crate::freeze) the catalogue, and no node copies it. Before a
 //! node signs, it compares its copy with the store's catalogue, and if its own is newer, it *reinstates* that, whole. A
 //! confirmed change is on as many disks as a message, so some signer has it. The store therefore has it once the roll
 //! call is over, and a copy that turns up later has nothing more that was confirmed, unless its node was

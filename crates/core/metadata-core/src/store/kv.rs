@@ -130,6 +130,11 @@ impl Txn {
 }
 
 impl Op {
+    /// Reads only the first record under a prefix.
+    pub(crate) fn first_under(prefix: &str) -> Self {
+        Self::Page { prefix: prefix.into(), from: prefix.into(), limit: 1 }
+    }
+
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Get(_) | Self::List(_) | Self::Page { .. })
     }

@@ -15,7 +15,7 @@ use topics::devices::{
 use crate::letters::{to_home, to_topic};
 use crate::memory::free_if_empty;
 use crate::names::Namer;
-use crate::retry::Retry;
+use crate::retry::{PATIENCE_IN_A_QUEUE, Retry};
 use crate::stream::{SIGN_OF_LIFE, Stream};
 
 /// Who a connection is, to its home and its topics.
@@ -66,6 +66,8 @@ pub struct Link {
     /// The guest that it has last been admitted as.
     pub guest: Option<u64>,
     joining: Retry,
+    /// When its topic has last said that a question waits its turn.
+    pub queued_at: Time,
     /// Whether the token has been found to allow publishing here.
     pub may_publish: bool,
     /// Whether its messages wait for the will of an earlier connection.
@@ -171,6 +173,7 @@ impl Link {
             stage,
             guest: None,
             joining: Retry::default(),
+            queued_at: Time::default(),
             may_publish: false,
             awaits_will: false,
             queue: VecDeque::new(),
@@ -386,11 +389,12 @@ impl Link {
         self.current_run().map(waited).unwrap_or_default()
     }
 
-    /// The same for the oldest of its other questions.
+    /// The same for the oldest of its other questions, but since its topic has last said that one waits its turn.
     pub fn waited(&self, now: Time) -> Duration {
         let changing = self.subscriber.as_ref().map(|subscriber| subscriber.changing);
         let retries = [self.joining, self.publishing, self.releasing].into_iter().chain(changing);
-        retries.map(|retry| retry.waited(now)).max().unwrap_or_default()
+        let waited = retries.map(|retry| retry.waited(now)).max().unwrap_or_default();
+        if waited > PATIENCE_IN_A_QUEUE { waited } else { waited.min(now - self.queued_at) }
     }
 
     /// Whether a publish that has met a limit is tried again. The backlog that is over it may be the device's own queue,

@@ -1,6 +1,7 @@
 //! A lane's connections: which of them have something to say, and how each ends.
 
 mod admission;
+mod closings;
 mod connection;
 mod deliveries;
 mod departures;
@@ -19,7 +20,6 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use budget::LogRate;
 use lane::traffic::Work;
 use lane::{ClientId, ClientTable, Sweep};
 use ledger::Time;
@@ -28,6 +28,7 @@ use security::{Examined, TokenKeys};
 use topics::devices::{Edge, EdgeNews};
 
 use self::admission::{Admission, Outcome, Ticket};
+use self::closings::Closings;
 use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
 use self::handshake::{Age, Applicant};
@@ -73,7 +74,7 @@ pub struct Edges {
     pub key_source: Option<Arc<KeySource>>,
     keys: Option<Arc<TokenKeys>>,
     message_bytes_max: usize,
-    log_rate: LogRate,
+    closings: Closings,
 }
 
 #[derive(Default)]
@@ -121,7 +122,7 @@ impl Edges {
             key_source: key_source.map(Arc::new),
             keys: None,
             message_bytes_max,
-            log_rate: LogRate::default(),
+            closings: Closings::default(),
         }
     }
 
@@ -299,7 +300,7 @@ impl Edges {
                 is_told = has_connack && connection.links.socket.version == Version::V5;
             }
             // A device of version 3.1.1 cannot be told.
-            if self.log_rate.allows(cx.lane.now().time) {
+            if self.closings.note(refusal, cx.lane.now().time) {
                 let session =
                     seat.connection.as_ref().map(|connection| connection.links.me.session.name.as_str());
                 tracing::info!(session, "closing a device's connection: {}", refusal.reason);
@@ -413,6 +414,9 @@ impl Edges {
                 return;
             }
             self.swept_at = now;
+            self.closings.sum_up(now, |count, reason| {
+                tracing::info!("closed {count} more devices' connections in the last ten seconds: {reason}")
+            });
             self.sweep = Sweep::begin(now, SWEEP);
             self.sweeps += 1;
             let is_due = self.sweeps.is_multiple_of(THOROUGH_EVERY);

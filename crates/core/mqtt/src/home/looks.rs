@@ -1,5 +1,6 @@
 //! Looking over a home's sessions, for what time alone has made due.
 
+use std::mem;
 use std::time::Duration;
 
 use lane::Lane;
@@ -10,7 +11,7 @@ use topics::stored::DeviceRecord;
 use topics::{DeviceStore, Session};
 
 use super::agenda::Agenda;
-use super::missing_copies::{QUESTIONS_PER_LOOK, ask_for_copies, lacks_any_copy};
+use super::missing_copies::{ask_for_copies, lacks_any_copy};
 use super::seniority::must_remember;
 use super::{Homes, Visit, is_over, patience_of};
 use crate::port::KeySource;
@@ -20,34 +21,42 @@ const ROUND: Duration = Duration::from_millis(500);
 const INVITATION_LASTS: Duration = Duration::from_secs(10);
 
 impl Homes {
-    /// Looks over the homes whose turn has come.
+    /// Goes on with the rounds that are unfinished, and looks over the homes whose turn has come.
     pub fn tick(&mut self, keys: Option<&KeySource>, lane: &mut Lane) {
         let now = lane.now().time;
         if now - self.next.1 > ROUND {
             self.next.1 = now;
         }
+        let mut homes = mem::take(&mut self.unfinished);
         while self.next.1 <= now {
-            let (shard, topic) = &self.topics[self.next.0];
+            if !homes.contains(&self.next.0) {
+                homes.push(self.next.0);
+            }
             self.next = ((self.next.0 + 1) % self.topics.len(), self.next.1 + ROUND / HOMES);
             if self.next.0 == 0 {
                 self.invitations.retain(|_, invitation| now - invitation.since < INVITATION_LASTS);
             }
-            if lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
-                let running = lane.running_brokers();
-                let (epoch, driver_time) = (lane.epoch_of(*shard), lane.driver_time());
-                let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
-                let clock = self.clocks.entry(topic.clone()).or_default().read(
-                    epoch,
-                    store.saved_clock(),
-                    driver_time,
-                );
-                let agenda = self.agendas.entry(topic.clone()).or_default();
-                let due = agenda.take_due(store, epoch, running.as_deref());
-                look_over((due, agenda), store, &self.sharding, running.as_deref(), keys, clock);
-            } else {
-                self.agendas.remove(topic);
-            }
         }
+        homes.retain(|&index| self.look_over_home(index, keys, lane));
+        self.unfinished = homes;
+    }
+
+    /// Returns whether its round is unfinished.
+    fn look_over_home(&mut self, index: usize, keys: Option<&KeySource>, lane: &mut Lane) -> bool {
+        let (shard, topic) = &self.topics[index];
+        if !lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
+            self.agendas.remove(topic);
+            return false;
+        }
+        let running = lane.running_brokers();
+        let (epoch, driver_time) = (lane.epoch_of(*shard), lane.driver_time());
+        let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
+        let clock =
+            self.clocks.entry(topic.clone()).or_default().read(epoch, store.saved_clock(), driver_time);
+        let agenda = self.agendas.entry(topic.clone()).or_default();
+        let due = agenda.take_next(store, epoch, running.as_deref());
+        look_over((due, agenda), store, &self.sharding, running.as_deref(), keys, clock);
+        agenda.is_within_round()
     }
 }
 
@@ -61,7 +70,6 @@ fn look_over(
     clock: u64,
 ) {
     let now = store.now().time;
-    let mut questions = 0..QUESTIONS_PER_LOOK;
     for name in names {
         let Some(session) = store.session(&name) else { continue };
         agenda.last_called_at = agenda.last_called_at.max(session.called_at);
@@ -73,7 +81,7 @@ fn look_over(
         if due_at.is_some_and(|time| time <= now) {
             Visit { store, sharding, name: &name, keys, clock }.on_timer(running);
         }
-        if lacks_copy && questions.next().is_some() {
+        if lacks_copy && agenda.questions.next().is_some() {
             ask_for_copies(&name, store, sharding);
         }
         match due_at {

@@ -49,6 +49,8 @@ pub struct Homes {
     agendas: BTreeMap<TopicName, Agenda>,
     /// The next home to look over, and when.
     next: (usize, Time),
+    /// The homes whose round of looks goes on at the next tick.
+    unfinished: Vec<usize>,
 }
 
 struct Invitation {
@@ -84,6 +86,7 @@ impl Homes {
             clocks: BTreeMap::new(),
             agendas: BTreeMap::new(),
             next: Default::default(),
+            unfinished: Vec::new(),
         }
     }
 

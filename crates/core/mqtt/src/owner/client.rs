@@ -5,7 +5,9 @@ use lane::{ClientId, Lane, Protocol, Response};
 use message::Body;
 use records::{TopicName, catalogue};
 use topics::devices::Objection;
-use topics::{Address, Attach, Attachment, Event, Habits, MessageId, Refusal, RefusalKind, Request, Role};
+use topics::{
+    Address, Attach, Attachment, ClientQuirks, Event, MessageId, Refusal, RefusalKind, Request, Role,
+};
 
 /// Entries are charged for only once they leave the inbox, and are unpacked then. So it takes this much at a time.
 const INBOX_BYTES_MAX: usize = 16 << 20;
@@ -111,13 +113,13 @@ impl Client {
     ) -> Attachment {
         if !std::mem::replace(&mut self.is_open, true) {
             lane.client_opened(ClientId::DEVICES);
-            let habits = Habits {
+            let client_quirks = ClientQuirks {
                 counts_reconnections: true,
                 closes_for_good: true,
                 knows_late_receipts: true,
-                ..Habits::default()
+                ..ClientQuirks::default()
             };
-            lane.client_identified(ClientId::DEVICES, "MQTT", habits, None);
+            lane.client_identified(ClientId::DEVICES, "MQTT", client_quirks, None);
         }
         self.last_id += 1;
         let attachment = match role {

@@ -3,9 +3,9 @@
 mod chunks;
 mod client;
 mod guests;
-mod inlets;
 mod outlet;
 mod outlets;
+mod publishers;
 mod restores_at_level_1;
 mod retention;
 mod returns;
@@ -26,9 +26,9 @@ use topics::transactions::Letter;
 pub use self::client::Inbox;
 use self::client::{Client, Heard};
 use self::guests::{Host, subscription_of};
-use self::inlets::{Batch, Inlets};
 use self::outlet::Listening;
 use self::outlets::Outlets;
+use self::publishers::{Batch, Publishers};
 use self::scouts::Scouts;
 use crate::letters::Asker;
 use crate::names::{guest_for_wills, session_of_wills};
@@ -37,7 +37,7 @@ use crate::names::{guest_for_wills, session_of_wills};
 #[derive(Default)]
 pub struct Owner {
     client: Client,
-    inlets: Inlets,
+    publishers: Publishers,
     pub outlets: Outlets,
     scouts: Scouts,
 }
@@ -46,7 +46,7 @@ impl Owner {
     pub fn take_inbox(&mut self, inbox: Inbox, lane: &mut Lane, out: &mut impl Protocol) {
         if inbox.is_closed {
             self.outlets.end_silent(true, lane, out);
-            self.inlets = Inlets::default();
+            self.publishers = Publishers::default();
             self.scouts = Scouts::default();
             self.client.is_open = false;
             return;
@@ -58,7 +58,7 @@ impl Owner {
         while let Some((attachment, heard)) = all.next() {
             let is_last = !matches!(all.peek(), Some((next, Heard::Stored)) if *next == attachment);
             match attachment {
-                Attachment::Producer(_) => self.inlets.on_heard(attachment, heard, is_last, lane),
+                Attachment::Producer(_) => self.publishers.on_heard(attachment, heard, is_last, lane),
                 Attachment::Consumer(_) => {
                     self.scouts.on_heard(attachment, lane, out);
                     self.outlets.on_heard(attachment, heard, lane, out)
@@ -71,12 +71,12 @@ impl Owner {
     }
 
     pub fn note_clock(&mut self, is_trusted: bool) {
-        self.inlets.is_clock_trusted = is_trusted;
+        self.publishers.is_clock_trusted = is_trusted;
     }
 
-    /// Whether any note waits for an inlet.
+    /// Whether any note waits for a publisher.
     pub fn is_crowded(&self) -> bool {
-        !self.inlets.crowded.is_empty()
+        !self.publishers.crowded.is_empty()
     }
 
     /// Carries out the notes that need wait no longer.
@@ -84,19 +84,19 @@ impl Owner {
         if !lane.accepts_publishes() {
             return;
         }
-        for producer in self.inlets.crowded.clone() {
-            while let Some((topic, asker, ask)) = self.inlets.release(producer, lane) {
+        for producer in self.publishers.crowded.clone() {
+            while let Some((topic, asker, ask)) = self.publishers.release(producer, lane) {
                 let shard = lane.shard_of(&topic);
                 if lane.device_store(shard, &topic).is_ok() {
                     self.carry_out(Host(shard, &topic), asker, ask, lane, out);
                 }
             }
-            self.inlets.close_if_unused(producer, lane, out);
+            self.publishers.close_if_unused(producer, lane, out);
         }
     }
 
     pub fn tidy(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
-        self.inlets.close_idle(lane, out);
+        self.publishers.close_idle(lane, out);
         self.outlets.end_silent(false, lane, out);
         // Others than devices may have made room.
         lane.retry_deliveries(out);
@@ -118,15 +118,17 @@ impl Owner {
         }
         let shard = lane.shard_of(&topic);
         let is_publish = matches!(ask, TopicAsk::As { ask: GuestAsk::Publish { .. }, .. });
-        let mut inlet = None;
+        let mut publisher = None;
         let is_swamped = lane.device_store(shard, &topic).map(|mut store| {
-            inlet = is_publish.then(|| self.inlets.find(&topic, &asker, &mut store)).flatten();
+            publisher = is_publish.then(|| self.publishers.find(&topic, &asker, &mut store)).flatten();
             store.is_swamped()
         });
         let must_wait = match (is_swamped, &ask) {
             (Ok(_), TopicAsk::As { ask: GuestAsk::Saved(..) | GuestAsk::Greet, .. }) => false,
             (Err(NoStore::Elsewhere) | Ok(true), _) => return,
-            (Ok(false), _) => is_publish && inlet.is_none_or(|inlet| !self.inlets.is_free(inlet, lane)),
+            (Ok(false), _) => {
+                is_publish && publisher.is_none_or(|publisher| !self.publishers.is_free(publisher, lane))
+            }
             // Only an attach makes the catalogue list a topic.
             (Err(NoStore::NoTopic), TopicAsk::Join { may_create: true, .. }) => {
                 // A device that only returns to its filters must not wait for etcd.
@@ -146,7 +148,7 @@ impl Owner {
             }
         };
         if must_wait {
-            self.inlets.hold((topic, asker, ask), &mut self.client, lane, out);
+            self.publishers.hold((topic, asker, ask), &mut self.client, lane, out);
         } else {
             self.carry_out(Host(shard, &topic), asker, ask, lane, out);
         }
@@ -254,8 +256,9 @@ impl Owner {
             GuestAsk::Publish { settled, first, publications } => {
                 let stored = if guest.epoch == epoch { guest.stored } else { 0 };
                 let batch = Batch { guest: number, epoch, stored, settled, first, publications };
-                let inlet = self.inlets.find(topic, &asker, store).expect("a publish waits for its inlet");
-                self.inlets.publish((inlet, shard, topic), &asker, batch, lane, out);
+                let publisher =
+                    self.publishers.find(topic, &asker, store).expect("a publish waits for its publisher");
+                self.publishers.publish((publisher, shard, topic), &asker, batch, lane, out);
             }
             GuestAsk::Release(releases) => {
                 let is_held =

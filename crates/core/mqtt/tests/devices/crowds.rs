@@ -4,11 +4,10 @@ use super::*;
 
 /// A lane whose namespace gives each device a topic.
 pub fn depot() -> Rig {
-    depot_with(Tuning::default())
+    as_depot(Rig::new(Tuning::default()))
 }
 
-fn depot_with(tuning: Tuning) -> Rig {
-    let mut rig = Rig::new(tuning);
+pub fn as_depot(mut rig: Rig) -> Rig {
     let policies = records::Policies { mqtt_levels: 1, ..Default::default() };
     rig.meta.set_policies(records::DEFAULT_NAMESPACE, policies);
     rig.tick(None);
@@ -51,6 +50,30 @@ fn a_crowd_asks_for_a_few_topics_at_a_time_and_the_oldest_comes_first() {
     assert_eq!(served.len(), CROWD);
     let overtaken = served.iter().zip(&clients).map(|(served, due)| served.0.abs_diff(due.0)).max();
     assert!(overtaken < Some(512), "a device was served {overtaken:?} places from its turn");
+}
+
+/// A device publishes to a new topic while the catalogue answers nothing for so many seconds. Returns what it is sent.
+fn outcome_of_a_wait(mut rig: Rig, seconds: usize) -> Vec<Packet> {
+    let client = connected(&mut rig, "vehicle", 3600);
+    rig.port.is_catalogue_slow = true;
+    read(&mut rig, client, &mut encode(message(1, "vehicle/gps", 9)));
+    (0..4 * seconds).for_each(|_| rig.tick(None));
+    rig.port.is_catalogue_slow = false;
+    (0..20).for_each(|_| rig.tick(None));
+    exchange(&mut rig, client, Vec::new())
+}
+
+#[test]
+fn a_device_whose_first_publish_waits_its_turn_stays_connected_for_five_minutes() {
+    let answers = outcome_of_a_wait(depot(), 280);
+    assert!(matches!(answers[..], [Packet::Puback(_)]), "{answers:?}");
+    assert_eq!(farewell(&outcome_of_a_wait(depot(), 310)), Some(Code::ServerBusy));
+}
+
+#[test]
+fn level_1_cannot_say_that_a_publish_waits_its_turn() {
+    let rig = as_depot(Rig::at_first_level(Tuning::default()));
+    assert_eq!(farewell(&outcome_of_a_wait(rig, 40)), Some(Code::ServerBusy));
 }
 
 #[test]
@@ -124,7 +147,7 @@ fn every_vehicle_of_a_fleet_that_shares_one_topic_retains_its_status() {
 fn known_vehicles_go_on_publishing_when_new_ones_have_filled_their_namespaces_share() {
     let mut tuning = Tuning::default();
     tuning.topics.budgets.fixed_bytes = 200_000;
-    let mut rig = depot_with(tuning);
+    let mut rig = as_depot(Rig::new(tuning));
     let publishes = |rig: &mut Rig, client, number| {
         let answers = exchange(rig, client, encode(message(1, &format!("vehicle-{number}/gps"), 9)));
         answers.iter().any(|packet| matches!(packet, Packet::Puback(_)))

@@ -4,6 +4,7 @@ mod crowds;
 mod deletions;
 mod deliveries;
 mod large;
+mod large_homes;
 mod limits;
 mod lost_ids;
 mod places;

@@ -13,7 +13,7 @@ mod tests;
 
 use budget::{Account, Charge, Limit};
 use control::deserted::Lanes;
-use ledger::{ClusterId, Incarnation, Now, Time, Timeouts};
+use ledger::{ClusterId, Incarnation, Level, Now, Time, Timeouts};
 use pulsar_wire::{Command, NO_REQUEST, ServerError};
 use records::Change;
 use security::Examined;
@@ -34,6 +34,7 @@ pub struct Door {
     me: Incarnation,
     lanes: Lanes,
     is_shut: bool,
+    level: Level,
 }
 
 /// Where a caller goes.
@@ -53,14 +54,14 @@ pub enum TurnedAway {
     /// No live broker has the lane at this `host:port`. The caller is told nothing, since every client takes a closed
     /// connection as a reason to look its topic up again.
     NoSuchLane(String),
-    /// The door's broker is cut off. The caller is told nothing, and tries the next address of its URL.
+    /// The door's broker is cut off, and the caller has named a lane. It is told nothing, and tries the next address of its URL.
     Shut,
 }
 
 impl Door {
     /// A door that knows no broker yet. `me` is this run of its own.
     pub fn new(cluster: ClusterId, me: Incarnation, timeouts: Timeouts) -> Self {
-        Self { cluster, me, lanes: Lanes::new(timeouts), is_shut: false }
+        Self { cluster, me, lanes: Lanes::new(timeouts), is_shut: false, level: Level::ONE }
     }
 
     /// Notes whether the door's broker is cut off from the cluster. Its relays would then hang, and no takeover that closes
@@ -71,6 +72,9 @@ impl Door {
 
     /// Takes what the watch on the metadata store has seen. Returns the lanes whose relays must now be closed.
     pub fn observe(&mut self, change: &Change, now: Time) -> Vec<String> {
+        if let Change::Level(level) = change {
+            self.level = *level;
+        }
         self.lanes.observe(change, now).map(|deserted| deserted.lanes).unwrap_or_default()
     }
 
@@ -80,7 +84,7 @@ impl Door {
     pub fn admit(
         &self,
         first: &mut Command,
-        origin: Origin,
+        mut origin: Origin,
         token: Option<&Examined>,
         share_of: impl FnOnce(&str) -> Account,
         now: Now,
@@ -89,7 +93,10 @@ impl Door {
         let Command::Connect(connect) = first else {
             return Err(refuse(not_allowed("the first command must be Connect")));
         };
-        if self.is_shut {
+        // A lane of release 0.1.0 would take the longer mark for a forgery.
+        origin.announced = origin.announced.filter(|_| self.level >= Level::TWO);
+        // A caller that names no lane may only want a schema, which the lane can still give.
+        if self.is_shut && connect.proxy_to_broker_url.is_some() {
             return Err(TurnedAway::Shut);
         }
         let Ok(subject) = token.map(Examined::subject).transpose() else {

@@ -33,7 +33,7 @@ fn shard(shard: u32, incarnation: Incarnation, is_open: bool) -> Change {
 }
 
 fn origin() -> Origin {
-    Origin { address: [7; 16], holder: "the address 7".into() }
+    Origin { address: [7; 16], holder: "the address 7".into(), announced: None }
 }
 
 fn door() -> Door {
@@ -88,6 +88,21 @@ fn a_caller_without_a_token_or_with_a_forged_mark_gets_no_further() {
     let mut forged = Connect::default();
     Mark { door: A, origin: origin() }.put(&mut forged, ClusterId(78));
     assert!(matches!(admit(&door(), &mut forged.into(), None, Time(0)), Err(TurnedAway::With(_))));
+}
+
+#[test]
+fn the_address_that_a_proxy_has_given_is_passed_on_only_once_every_lane_can_read_it() {
+    let announced = Origin { announced: Some([9; 16]), ..origin() };
+    let passed_on = |door: &Door| {
+        let (mut first, share_of) = (asking_for("b:10"), |it: &str| Budget::<String>::new(9).account(it));
+        door.admit(&mut first, announced.clone(), None, share_of, Now::default()).unwrap();
+        let Command::Connect(mut connect) = first else { unreachable!() };
+        Mark::take(&mut connect, CLUSTER).unwrap().origin
+    };
+    let mut door = door();
+    assert_eq!(passed_on(&door), origin());
+    door.observe(&Change::Level(Level::TWO), Time(0));
+    assert_eq!(passed_on(&door), announced);
 }
 
 #[test]
@@ -161,11 +176,12 @@ fn a_lane_learns_where_a_relayed_client_is() {
 }
 
 #[test]
-fn a_cut_off_broker_s_door_closes_its_relays_and_takes_nobody_until_the_cut_ends() {
+fn a_cut_off_broker_s_door_closes_its_relays_and_leads_to_no_lane_until_the_cut_ends() {
     let mut door = door();
     assert!(door.note_isolation(true) && !door.note_isolation(true));
-    for mut first in [asking_for("b:10"), asking_for("a:10"), Connect::default().into()] {
+    for mut first in [asking_for("b:10"), asking_for("a:10")] {
         assert!(matches!(admit(&door, &mut first, None, Time(0)), Err(TurnedAway::Shut)));
     }
+    assert!(matches!(admit(&door, &mut Connect::default().into(), None, Time(0)), Ok(Way::HandOver(0))));
     assert!(!door.note_isolation(false) && relays(&door, "b:10", Time(0)));
 }

@@ -1,4 +1,4 @@
-//! Which habits a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
+//! Which quirks a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
 //!
 //! Each workaround's file names the releases in which its fault was shown, and says what a later one gets. The rule for a
 //! release that nobody has tried is that a wrong assumption may cost it time or a refusal, but never a message. So a
@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use pulsar_wire::Connect;
-use topics::{Counting, Habits};
+use topics::{ClientQuirks, Counting};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
 // count their reconnections.
@@ -76,13 +76,17 @@ impl Dialect {
     }
 
     /// What the topics may assume of it.
-    pub fn habits(self) -> Habits {
-        let none = Habits::default();
-        let official =
-            Habits { counts_reconnections: true, closes_for_good: true, dates_chunks_alike: true, ..none };
+    pub fn client_quirks(self) -> ClientQuirks {
+        let none = ClientQuirks::default();
+        let official = ClientQuirks {
+            counts_reconnections: true,
+            closes_for_good: true,
+            dates_chunks_alike: true,
+            ..none
+        };
         match self {
-            Self::Java => Habits { keeps_permit_of_start: true, ..official },
-            Self::Cpp => Habits {
+            Self::Java => ClientQuirks { keeps_permit_of_start: true, ..official },
+            Self::Cpp => ClientQuirks {
                 counting: Counting::Recounting,
                 asks_before_attaching: true,
                 asks_again_for_a_schema: true,
@@ -92,7 +96,7 @@ impl Dialect {
                 starts_afresh_when_attached: true,
                 ..official
             },
-            Self::Go => Habits {
+            Self::Go => ClientQuirks {
                 counting: Counting::Overtaking,
                 attaches_twice: true,
                 overtakes_sends: true,
@@ -112,7 +116,7 @@ impl Dialect {
                 starts_afresh_when_attached: true,
                 ..official
             },
-            Self::PulsarRs => Habits {
+            Self::PulsarRs => ClientQuirks {
                 counting: Counting::FromZero,
                 restamps_resends: true,
                 keeps_its_queue: true,
@@ -121,7 +125,7 @@ impl Dialect {
                 repeats_first_subscribe: true,
                 ..none
             },
-            Self::Plain => Habits {
+            Self::Plain => ClientQuirks {
                 ignores_eviction: true,
                 knows_late_receipts: true,
                 acks_by_index: true,
@@ -134,7 +138,7 @@ impl Dialect {
 }
 
 /// What the topics may assume of the client that sent `connect`.
-pub fn habits_of(connect: &Connect) -> Habits {
+pub fn client_quirks_of(connect: &Connect) -> ClientQuirks {
     let dialect = Dialect::of(connect);
     // Older releases of the clients for Java and C++ announce nothing but their number.
     let is_old = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
@@ -153,12 +157,12 @@ pub fn habits_of(connect: &Connect) -> Habits {
         hides_reconnections || (may_be_cpp_2 && lacks_javas_feature) || (is_old && major == Some(3));
     let java_release = || release(connect.client_version.strip_prefix("Pulsar-Java-v").unwrap_or_default());
     let go_release = go_release(connect).filter(|_| dialect == Dialect::Go);
-    Habits {
-        counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
+    ClientQuirks {
+        counting: if is_old_cpp { Counting::Recounting } else { dialect.client_quirks().counting },
         numbers_before_attaching: is_old_cpp
             || (dialect == Dialect::Cpp && cpp_release(connect).lt(FIRST_CPP_THAT_AWAITS_ITS_COUNT)),
         hides_reconnections,
-        shows_acked_messages: is_old_cpp || dialect.habits().acks_by_index,
+        shows_acked_messages: is_old_cpp || dialect.client_quirks().acks_by_index,
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
         grants_after_its_seek: java_release().ge([3, 3])
@@ -177,15 +181,22 @@ pub fn habits_of(connect: &Connect) -> Habits {
             && go_release.is_none_or(|it| it < FIRST_GO_WITH_GENERATIONS),
         inherits_acks: dialect == Dialect::Go && go_release.is_none_or(|it| it >= FIRST_GO_WITH_GENERATIONS),
         serves_callers_in_turn: connect.client_version.starts_with(pulsar_wire::HTTP_RELAY),
-        ..dialect.habits()
+        ..dialect.client_quirks()
     }
 }
 
-/// The size of the largest message, as the client is to be told if this broker takes `size_max`, and its habits with that.
-pub fn size_and_habits_of(connect: &Connect, size_max: usize) -> (usize, Habits) {
-    let habits = habits_of(connect);
-    let size_max = if habits.shares_size_max { size_max.max(Habits::SHARED_SIZE_MIN) } else { size_max };
-    (size_max, Habits { size_max: Dialect::of(connect).enforces_size().then_some(size_max as u32), ..habits })
+/// The size of the largest message, as the client is to be told if this broker takes `size_max`, and its quirks with that.
+pub fn size_and_quirks_of(connect: &Connect, size_max: usize) -> (usize, ClientQuirks) {
+    let client_quirks = client_quirks_of(connect);
+    let size_max =
+        if client_quirks.shares_size_max { size_max.max(ClientQuirks::SHARED_SIZE_MIN) } else { size_max };
+    (
+        size_max,
+        ClientQuirks {
+            size_max: Dialect::of(connect).enforces_size().then_some(size_max as u32),
+            ..client_quirks
+        },
+    )
 }
 
 /// Whether the client gives up on a first subscribe that is told to try again, unless its consumer is also closed.
@@ -253,7 +264,7 @@ mod tests {
                 auth_data: Some(Default::default()),
                 ..Connect::default()
             };
-            habits_of(&connect).counting
+            client_quirks_of(&connect).counting
         });
         assert_eq!(countings, [Counting::Recounting, Counting::Rising]);
     }
@@ -270,8 +281,13 @@ mod tests {
             ("version-unknown", [false, true, true]),
         ] {
             let client_version = format!("{GO}{release}");
-            let habits = habits_of(&Connect { client_version, protocol_version: 20, ..Connect::default() });
-            let found = [habits.heeds_early_eviction, habits.grants_for_each_answer, habits.inherits_acks];
+            let client_quirks =
+                client_quirks_of(&Connect { client_version, protocol_version: 20, ..Connect::default() });
+            let found = [
+                client_quirks.heeds_early_eviction,
+                client_quirks.grants_for_each_answer,
+                client_quirks.inherits_acks,
+            ];
             assert_eq!(found, expected, "{release}");
         }
     }

@@ -21,8 +21,8 @@ use topics::{Ack, Address, Attach, Attachment, EntryPart, Request};
 
 pub use self::dialect::Dialect;
 #[cfg(test)]
-pub use self::dialect::habits_of;
-pub use self::dialect::size_and_habits_of;
+pub use self::dialect::client_quirks_of;
+pub use self::dialect::size_and_quirks_of;
 pub use self::drawn_names::{are_random_names, has_siblings, may_have_siblings};
 use self::false_success::OpenRequests;
 pub use self::forgotten_batch::LateCloses;
@@ -68,7 +68,7 @@ impl Quirks {
         let dialect = Dialect::of(connect);
         let quirks = Self {
             bar_to_publishing: dialect::bar_to_publishing(connect),
-            inherits_acks: dialect::habits_of(connect).inherits_acks,
+            inherits_acks: dialect::client_quirks_of(connect).inherits_acks,
             has_only_its_lookup: dialect::hides_go_release(connect),
             missed_closes: dialect::listens_late(connect).then(MissedCloses::default),
             closed_consumers: (dialect == Dialect::Go).then(ClosedConsumers::default),

@@ -599,12 +599,8 @@ fn do_anything(rig: &mut Rig, ids: &[MessageId], dice: &mut SmallRng) {
         13 if dice.random_bool(0.5) => rig.crash(),
         13 => {
             rig.settle();
-            let mergeable = rig
-                .log
-                .closed
-                .iter()
-                .take_while(|closed| !closed.ledgers.contains_key(&LedgerId::STATE))
-                .count();
+            let mergeable =
+                rig.log.closed.iter().take_while(|closed| !closed.ledgers.contains(LedgerId::STATE)).count();
             if mergeable > 1 {
                 rig.log.begin_merge(0..mergeable, rig.now.wall);
                 rig.report(Some(LogEvent::MergeBegun));

@@ -269,7 +269,10 @@ fn a_pause_does_not_cost_an_exclusive_producer_its_topic() {
         assert_eq!(rig.heard(B), [], "{newcomer:?}");
         rig.produce(A, back);
         assert_eq!(write(&mut rig, [0]), (vec![0], false));
-        rig.wait(50);
+        // The newcomer is refused only once the returned producer has answered a ping.
+        rig.wait(25);
+        assert_eq!(read(&mut rig), (vec![], false));
+        rig.wait(25);
         assert_eq!(error_in(&rig.heard(B)).is_some(), newcomer.is_some());
         if newcomer.is_none() {
             rig.disconnect(A);

@@ -528,6 +528,30 @@ fn a_source_takes_no_message_with_a_version_until_it_knows_its_feeds_numbers() {
 }
 
 #[test]
+fn a_takeover_recovers_no_message_without_its_feeds_numbers() {
+    let versions = || {
+        let mut rig = fleet();
+        begin(&mut rig, "van-a", Verb::TranslateSchemas(vec![1, 0]));
+        rig.tell(A, send_with(&Metadata { schema_version: &[0; 8], ..metadata("gps", 0) }, 0));
+        rig.take_over(|ledger| ledger != LedgerId::STATE);
+        shown(&mut rig, |_, metadata| metadata.schema_version[7])
+    };
+    assert_eq!(versions(), [0; 0]);
+    probe::plant(Some(probe::Bug::FeedUsesUnsavedNumbers));
+    assert_eq!(versions(), [0], "the feed's number for it is 1");
+}
+
+#[test]
+fn a_source_asks_for_the_numbers_of_a_feed_that_is_declared_again() {
+    let mut rig = fleet();
+    assert_eq!(run(&mut rig, "van-a", Verb::TranslateSchemas(Vec::new())), Outcome::Done);
+    assert_eq!(run(&mut rig, FEED, Verb::Delete), Outcome::Done);
+    assert_eq!(run(&mut rig, FEED, Verb::BeginFeed), Outcome::Done);
+    let heard = rig.ask(A, send_with(&Metadata { schema_version: &[0; 8], ..metadata("gps", 0) }, 0));
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+}
+
+#[test]
 fn a_seek_by_time_in_a_feed_goes_by_the_brokers_clock() {
     let mut rig = fleet();
     let mut times = Vec::new();

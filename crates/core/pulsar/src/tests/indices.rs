@@ -30,7 +30,11 @@ fn batches(rig: &mut Rig, count: u64, size: u32) {
 fn attach(rig: &mut Rig, topic: &str) {
     rig.disconnect(B);
     rig.heard(B);
-    rig.shared.connections.on_connected(B, "", topics::Habits { goes_by_index: true, ..Default::default() });
+    rig.shared.connections.on_connected(
+        B,
+        "",
+        topics::ClientQuirks { goes_by_index: true, ..Default::default() },
+    );
     rig.consume(B, Subscribe { topic: topic.into(), ..reader(MessageId::LATEST) }, 0);
 }
 
@@ -205,6 +209,33 @@ fn a_salvaged_topic_is_read_again_under_later_indices() {
     salvage(&mut rig);
     let (read, end) = read(&mut rig, Target::Index(3));
     assert_eq!((read.len(), end), (2, ERA + 2 * SPACED));
+}
+
+#[test]
+fn only_an_offset_from_before_a_salvage_is_kept_when_its_topic_has_another_ordinal() {
+    use topics::groups::{Follow, Followed, Hold};
+    use topics::transactions::Letter;
+
+    let mut rig = counting();
+    batches(&mut rig, 2, 2);
+    rig.wait(100);
+    let is_gone = |rig: &mut Rig, index| {
+        let follow = Follow {
+            topic: records::TopicName::parse(TOPIC).unwrap(),
+            ordinal: Some(9),
+            group: "billing".into(),
+            hold: Hold::Exactly(index),
+            serial: Default::default(),
+            asker: (topics::transactions::LaneId { broker: ledger::Incarnation(0), lane: 0 }, 0),
+        };
+        rig.with(|topics, cx| topics.on_follow(Box::new(follow), cx));
+        rig.wait(100);
+        matches!(rig.shared.letters.pop(), Some(Letter::Followed(.., Followed::Gone)))
+    };
+    assert!(is_gone(&mut rig, 3));
+    *entries(&mut rig, LedgerId::STATE).last_mut().unwrap() = Payload::lost();
+    salvage(&mut rig);
+    assert_eq!([ERA + 3, 3].map(|index| is_gone(&mut rig, index)), [true, false]);
 }
 
 #[test]

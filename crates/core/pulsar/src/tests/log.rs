@@ -104,7 +104,7 @@ impl MemoryLog {
                 repairs: Vec::new(),
                 vouched: Default::default(),
                 lost: Default::default(),
-                ledgers,
+                ledgers: ledgers.into(),
             });
         }
         (self.rolls, self.wants_roll) = (self.rolls + 1, false);
@@ -121,10 +121,10 @@ impl MemoryLog {
     /// Puts the draft in force, unless it has been called off.
     pub fn finish_merge(&mut self) -> Option<LogEvent> {
         let draft = self.draft.take()?;
-        let mut pages = vec![Vec::new(); draft.ledgers[&LedgerId::INDEX].entries as usize];
+        let mut pages = vec![Vec::new(); draft.ledgers.get(LedgerId::INDEX).unwrap().entries as usize];
         for source in draft.sources() {
             let index = self.ledgers.remove(&(source.id, LedgerId::INDEX));
-            for &ledger in source.ledgers.keys().filter(|ledger| ledger.is_topic()) {
+            for ledger in source.ledgers.ids().filter(|ledger| ledger.is_topic()) {
                 let entries = self.ledgers.remove(&(source.id, ledger)).unwrap();
                 pages[ledger.0 as usize].extend(match &index {
                     Some(index) => page::decode(&index[ledger.0 as usize].bytes).unwrap(),
@@ -156,7 +156,7 @@ impl MemoryLog {
             self.closed.iter_mut().filter(|it| !volume::must_keep(it, self.draft.as_ref(), false))
         {
             for ledger in self.trims.ledgers_in(generation) {
-                generation.ledgers.remove(&ledger);
+                generation.ledgers.remove(&[ledger]);
                 self.ledgers.remove(&(generation.id, ledger));
             }
         }

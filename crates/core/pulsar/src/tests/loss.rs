@@ -329,7 +329,7 @@ fn a_trim_whose_record_is_lost_shifts_no_cursor() {
     rig.fill(3);
     rig.roll();
     rig.log.ledgers.remove(&(rig.log.closed[0].id, LEDGER));
-    rig.log.closed[0].ledgers.remove(&LEDGER);
+    rig.log.closed[0].ledgers.remove(&[LEDGER]);
     rig.log.skip_ahead();
     rig.claim(|_| true);
     rig.settle();

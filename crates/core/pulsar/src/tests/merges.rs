@@ -19,7 +19,7 @@ fn rig() -> Rig {
 
 /// How many of the oldest generations could be merged.
 fn mergeable(rig: &Rig) -> usize {
-    rig.log.closed.iter().take_while(|it| !it.ledgers.contains_key(&ledger::LedgerId::STATE)).count()
+    rig.log.closed.iter().take_while(|it| !it.ledgers.contains(ledger::LedgerId::STATE)).count()
 }
 
 fn begin_merge(rig: &mut Rig, sources: std::ops::Range<usize>) {
@@ -106,6 +106,51 @@ fn a_resend_whose_page_is_overdue_gets_no_receipt_without_an_id() {
     rig.tell(A, send("truck", 0));
     rig.settle();
     assert_eq!(rig.receipts(A), first);
+}
+
+#[test]
+fn a_fleet_that_returns_to_merged_topics_takes_few_round_trips() {
+    const TRUCKS: u64 = 320;
+    let truck = |producer_id| pulsar_wire::Producer {
+        topic: format!("{TOPIC}-{producer_id}"),
+        producer_id,
+        ..producer("truck")
+    };
+    let each_sends = |rig: &mut Rig, sequence_id| {
+        for producer_id in 0..TRUCKS {
+            let command = pulsar_wire::SendMessage { producer_id, sequence_id, ..Default::default() }.into();
+            rig.ask(A, pulsar_wire::Frame { command, ..send("truck", sequence_id) });
+        }
+        rig.roll();
+    };
+    let mut rig = rig();
+    (0..TRUCKS).for_each(|producer_id| drop(rig.produce(A, truck(producer_id))));
+    (0..3).for_each(|sequence_id| each_sends(&mut rig, sequence_id));
+    // The state ledger leaves the first generations only once its commits have outgrown its snapshot.
+    for number in 0..10_000 {
+        if mergeable(&rig) >= 2 {
+            break;
+        }
+        rig.produce(B, producer(&format!("{number:0100}")));
+        rig.ask(B, send(&format!("{number:0100}"), 0));
+        if number % 20 == 0 {
+            rig.wait(1_000);
+            rig.roll();
+        }
+    }
+    assert!(mergeable(&rig) >= 2);
+    begin_merge(&mut rig, 0..2);
+    assert!(finish_merge(&mut rig));
+    rig.crash();
+    (0..TRUCKS).for_each(|producer_id| rig.tell(A, truck(producer_id)));
+    let mut round_trips = 0;
+    while !rig.log.reads.is_empty() {
+        (0..rig.log.reads.len()).for_each(|_| assert!(rig.answer_one()));
+        round_trips += 1;
+    }
+    rig.settle();
+    let attached = rig.heard(A).into_iter().filter(|it| matches!(it, Command::ProducerSuccess(_)));
+    assert_eq!((attached.count() as u64, round_trips), (TRUCKS, 10));
 }
 
 /// A successor cannot tell who forwarded an entry, so its fingerprint is under no producer's name.

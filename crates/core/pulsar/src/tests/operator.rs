@@ -77,6 +77,25 @@ fn expiring_acks_only_what_is_older_and_never_rewinds() {
 }
 
 #[test]
+fn a_skip_to_an_id_keeps_later_acks_and_never_rewinds() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(6);
+    let place = |index: usize| MessageId { ledger: ids[index].ledger, entry: ids[index].entry };
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask(A, ack(&ids[4..5]));
+    let after_fourth = MessageId { entry: place(3).entry + 1, ..place(3) };
+    for (place, unacked) in [(place(2), vec![2, 3, 5]), (place(1), vec![2, 3, 5]), (after_fourth, vec![5])] {
+        assert_eq!(run(&mut rig, Verb::SkipBefore { name: "billing".into(), place }), Outcome::Done);
+        rig.crash();
+        assert_eq!(rig.unacked(), unacked);
+    }
+    let pulsars = MessageId { ledger: 70_000, entry: 3 };
+    let outcome = run(&mut rig, Verb::SkipBefore { name: "billing".into(), place: pulsars });
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+    assert_eq!(rig.unacked(), [5]);
+}
+
+#[test]
 fn a_request_that_meets_a_takeover_is_answered() {
     let mut rig = Rig::new();
     rig.fill(1);

@@ -14,7 +14,7 @@ use pulsar_wire::{
 use super::log::MemoryLog;
 pub use crate::events::Wire;
 use crate::port::Clients;
-use crate::quirks::{Dialect, habits_of};
+use crate::quirks::{Dialect, client_quirks_of};
 use crate::requests::{Parsed, parse};
 use topics::ClientId;
 pub use topics::{Address, Attachment};
@@ -176,7 +176,7 @@ impl Rig {
     }
 
     pub fn greet(&mut self, client: ClientId, connect: &pulsar_wire::Connect) {
-        self.shared.connections.on_connected(client, &connect.client_version, habits_of(connect));
+        self.shared.connections.on_connected(client, &connect.client_version, client_quirks_of(connect));
         self.greetings.insert(client, connect.clone());
     }
 

@@ -350,6 +350,38 @@ fn one_subject_cannot_open_transactions_without_end() {
 }
 
 #[test]
+fn idle_blocks_of_numbers_leave_room_for_the_next_transaction() {
+    for bug in [Some(Bug::IdleBlocksKeepMemory), None] {
+        probe::plant(bug);
+        let mut rig = Rig::tuned(|tuning| tuning.budgets.elastic_bytes = 8 << 10);
+        let mut refusals = 0;
+        // Each of these timeouts needs a block of its own.
+        for timeout_millis in (0..40).map(|step| (1000.0 * 1.26_f64.powi(step)) as u64) {
+            match rig.call("", Call::Begin { timeout_millis }) {
+                Ok(number) => assert_eq!(rig.call("", Call::End(number, Ending::Commit)), Ok(number)),
+                Err(_) => refusals += 1,
+            }
+            rig.pass(1000);
+        }
+        assert_eq!(refusals > 0, bug.is_some());
+    }
+}
+
+#[test]
+fn a_transactions_acks_pay_only_once_for_the_question_that_they_wait_for() {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.elastic_bytes = 8 << 10);
+    let (scans, id) = (rig.fill(16), rig.begin());
+    rig.consume(B, subscribe(SubType::Exclusive), 16);
+    rig.heard(B);
+    for (request_id, scan) in (0..).zip(scans) {
+        rig.tell(B, Ack { request_id: Some(request_id), ..ack_in(id, ack(&[scan])) });
+    }
+    rig.exchange();
+    let is_held = |it: &Command| matches!(it, Command::AckResponse(answer) if answer.error.is_none());
+    assert_eq!(rig.heard(B).into_iter().filter(is_held).count(), 16);
+}
+
+#[test]
 fn a_coordinator_that_can_confirm_nothing_refuses_nothing() {
     for bug in [Some(Bug::RefuseWithoutBarrier), None] {
         probe::plant(bug);

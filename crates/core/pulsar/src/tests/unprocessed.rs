@@ -20,12 +20,18 @@ pub fn greet(rig: &mut Rig, client: ClientId, version: &str) {
 }
 
 #[test]
-fn java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order() {
+fn java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order_or_has_acked_all() {
     let kinds = [SubType::Exclusive, SubType::Failover, SubType::KeyShared, SubType::Shared];
-    for (kind, version) in kinds.into_iter().flat_map(|kind| [(kind, JAVA), (kind, "2.11.4")]) {
+    let clients = [(JAVA, false), ("2.11.4", false), (JAVA, true)];
+    for (kind, (version, has_acked)) in kinds.into_iter().flat_map(|kind| clients.map(|it| (kind, it))) {
         let mut rig = Rig::new();
         greet(&mut rig, A, version);
         rig.consume(A, subscribe(kind), 10);
+        let sent = rig.fill(1);
+        assert_eq!(rig.received(A), [0]);
+        if has_acked {
+            rig.tell(A, ack(&sent));
+        }
         rig.with(|topics, _| topics.set_moving(true));
         rig.fill(1);
         assert_eq!(rig.received(A).is_empty(), kind != SubType::Shared);
@@ -33,7 +39,7 @@ fn java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_o
         let old = rig.claim(|_| false);
         old.abandon(Some("next"), &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
         let [Command::CloseConsumer(close)] = &rig.heard(A)[..] else { panic!("it was not sent on") };
-        assert_eq!(close.assigned_broker_url.is_none(), kind != SubType::Shared);
+        assert_eq!(close.assigned_broker_url.is_none(), kind != SubType::Shared && !has_acked);
     }
 }
 

@@ -35,14 +35,44 @@ const SEARCH_BYTES: usize = 1 << 20;
 pub struct Writer {
     file: &'static str,
     length: u64,
+    /// The length at which the file first had a whole copy.
+    first_length: u64,
     version: Option<Version>,
+}
+
+/// What a pass over the current file has found.
+#[derive(Debug, Default)]
+pub struct Scan {
+    /// How far the copy goes.
+    pub summary: Summary,
+    /// Where its intact frames end, and where the first whole copy did.
+    length: u64,
+    first_length: u64,
 }
 
 impl Writer {
     /// Begins a new copy. The last one stays until this one is [saved](Self::save).
     pub fn begin(disk: &dyn Disk) -> Result<Self> {
         disk.remove(DRAFT).or_fatal(DRAFT)?;
-        Ok(Self { file: DRAFT, length: 0, version: None })
+        Ok(Self { file: DRAFT, length: 0, first_length: 0, version: None })
+    }
+
+    /// Goes on with the copy that an earlier run has left, unless that is missing or damaged.
+    pub fn resume(disk: &dyn Disk, found: Scan) -> Result<Option<Self>> {
+        let Scan { summary: Summary { version, is_damaged }, length, first_length } = found;
+        if version.is_none() || is_damaged {
+            return Ok(None);
+        }
+        disk.remove(DRAFT).or_fatal(DRAFT)?;
+        // That run may have died before a sync, and a power cut must not tear a frame that has others after it.
+        disk.sync(CURRENT).or_fatal(CURRENT)?;
+        disk.sync_directory().or_fatal(DIRECTORY)?;
+        Ok(Some(Self { file: CURRENT, length, first_length, version }))
+    }
+
+    /// How long the file was when it first had a whole copy.
+    pub fn first_length(&self) -> u64 {
+        self.first_length
     }
 
     /// How long the file is.
@@ -52,12 +82,14 @@ impl Writer {
 
     /// Returns false if the disk has no room. The writer is then of no more use.
     pub fn add(&mut self, disk: &dyn Disk, addition: &Addition) -> Result<bool> {
-        if let Addition::Writes(_, version) = addition {
-            self.version = Some(*version);
-        }
         let frame = encode(addition);
         let offset = self.length;
         self.length += frame.len() as u64;
+        if let Addition::Writes(_, version) = addition
+            && self.version.replace(*version).is_none()
+        {
+            self.first_length = self.length;
+        }
         fitted(disk.write(self.file, offset, &frame, Access::Prompt).or_full(self.file))
     }
 
@@ -79,33 +111,39 @@ impl Writer {
 
 /// How far the copy goes.
 pub fn summary(disk: &dyn Disk) -> Result<Summary> {
-    scan(disk, drop)
+    Ok(scan(disk, drop)?.summary)
 }
 
 /// The same, and the copy.
 pub fn read(disk: &dyn Disk) -> Result<(Summary, Catalogue)> {
     let mut catalogue = Catalogue::new();
-    Ok((scan(disk, |writes| catalogue.extend(writes))?, catalogue))
+    Ok((scan(disk, |writes| catalogue.extend(writes))?.summary, catalogue))
 }
 
-fn scan(disk: &dyn Disk, mut visit: impl FnMut(Vec<(String, Write)>)) -> Result<Summary> {
-    let (mut summary, mut offset) = (Summary::default(), 0);
+/// Visits the writes in the order in which they were added, without holding them all.
+pub fn scan(disk: &dyn Disk, mut visit: impl FnMut(Vec<(String, Write)>)) -> Result<Scan> {
+    let mut found = Scan::default();
     loop {
-        let body = match read_frame(disk, offset) {
+        let body = match read_frame(disk, found.length) {
             Frame::Intact(body) => body,
-            Frame::End => return Ok(summary),
+            Frame::End => return Ok(found),
             // The file had its first version before it got its name.
-            Frame::Bad if summary.version.is_some() && !may_have_frame_after(disk, offset) => {
-                return Ok(summary);
+            Frame::Bad if found.summary.version.is_some() && !may_have_frame_after(disk, found.length) => {
+                return Ok(found);
             }
-            Frame::Bad | Frame::Unreadable => return Ok(Summary { is_damaged: true, ..summary }),
+            Frame::Bad | Frame::Unreadable => {
+                found.summary.is_damaged = true;
+                return Ok(found);
+            }
         };
-        offset += (HEADER_BYTES + body.len()) as u64;
+        found.length += (HEADER_BYTES + body.len()) as u64;
         match contents::decode(&body).map_err(Fatal::unreadable(CURRENT))? {
             Addition::Page(writes) => visit(writes),
             Addition::Writes(writes, version) => {
                 visit(writes);
-                summary.version = Some(version);
+                if found.summary.version.replace(version).is_none() {
+                    found.first_length = found.length;
+                }
             }
             Addition::Restored(_) => {}
         }
@@ -217,6 +255,26 @@ mod tests {
             disk.write(CURRENT, start + hole, b"??", Access::Prompt).unwrap();
             assert_eq!(reach(&disk), (1, is_synced), "at {hole}");
         }
+    }
+
+    #[test]
+    fn a_copy_goes_on_over_a_torn_end_but_not_over_damage() {
+        let disk = MemoryDisk::default();
+        let resume = || Writer::resume(&disk, scan(&disk, drop).unwrap()).unwrap();
+        assert!(resume().is_none());
+        let mut writer = Writer::begin(&disk).unwrap();
+        write(&mut writer, &disk, 1);
+        assert!(writer.save(&disk).unwrap());
+        disk.write(CURRENT, writer.length(), &[b'?'; 500], Access::Prompt).unwrap();
+        for revision in 2..=4 {
+            let mut resumed = resume().unwrap();
+            assert_eq!(resumed.first_length(), writer.length());
+            write(&mut resumed, &disk, revision);
+            assert!(resumed.save(&disk).unwrap());
+            assert_eq!((reach(&disk), read(&disk).unwrap().1.len() as u64), ((revision, false), revision));
+        }
+        disk.write(CURRENT, writer.length(), b"??", Access::Prompt).unwrap();
+        assert!(resume().is_none());
     }
 
     #[test]

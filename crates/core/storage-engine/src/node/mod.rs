@@ -21,6 +21,7 @@ pub use self::open::Setup;
 use crate::group_commit::{GroupCommit, Unhurried};
 use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
+use crate::loads::Loads;
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
 use crate::store::{Buffer, Flush, Store};
@@ -69,6 +70,7 @@ pub struct Node {
     /// When it was last found not to read them.
     behind_at: Option<Time>,
     sync_times: SyncTimes,
+    loads: Loads,
     /// The last commit found no room.
     journal_is_blocked: bool,
     /// Replay found a gap in this segment or an earlier one, or the whole disk is old.
@@ -132,6 +134,7 @@ impl Node {
         self.advance(now);
         if self.connections.remove(&connection).is_some() {
             self.witness.closed(connection);
+            self.loads.closed(connection);
             self.tick(now);
         }
     }

@@ -86,6 +86,7 @@ impl Node {
             in_touch_at: now,
             behind_at: None,
             sync_times: Default::default(),
+            loads: Default::default(),
             journal_is_blocked: false,
             gaps_through: (segments.gaps > 0).then_some(segments.newest),
             forgetting: None,

@@ -32,7 +32,15 @@ impl Node {
                     self.gather(from, class, Harvest::new(&gather));
                 }
             }
+            (Request::Scan(scan), Some(_)) => {
+                self.stats.reads_from_disk += 1;
+                self.start(Work::Scan { to: from, scan });
+            }
             (Request::Ping, Some(_)) => self.pong(from),
+            (Request::Load(load), WRITER) => {
+                let sum = self.loads.add(from, load);
+                self.reply(from, Reply::Load(sum));
+            }
             (Request::Append { incarnation, frame }, WRITER) => self.append(from, incarnation, &frame),
             (Request::Hold(holds), WRITER) => {
                 for hold in holds {

@@ -1,6 +1,6 @@
 //! What goes into the reconciler and what comes out of it.
 
-use ledger::protocol::{Read, ReadResult};
+use ledger::protocol::{Read, ReadResult, Scan, Scanned};
 use ledger::reconcile::{Answer, News, Question};
 use ledger::{Key, NodeName};
 
@@ -18,6 +18,8 @@ pub enum Input {
     Maintenance(Option<Key>, MaintenanceResult),
     /// Another node has answered some reads.
     Read(Vec<ReadResult>),
+    /// Another node has answered a scan.
+    Scanned(Scanned),
     /// The connection to this node has failed. Reporting it is optional, and only saves a timeout.
     Unreachable(NodeName),
 }
@@ -31,6 +33,8 @@ pub enum Output {
     Maintenance(Maintenance),
     /// Send these over a backlog connection to the named node. They may be lost, since a pull times out.
     Read(NodeName, Vec<Read>),
+    /// The same for a scan.
+    Scan(NodeName, Scan),
 }
 
 /// How far repair has got on this node, for metrics and for `/caught-up`.

@@ -16,6 +16,7 @@ mod pages;
 mod pull;
 mod questions;
 mod roll_call;
+mod scans;
 mod scrub;
 mod stealing;
 mod sweep;
@@ -93,6 +94,7 @@ impl Reconciler {
             }
             Input::Maintenance(None, result) => self.on_node_result(result),
             Input::Read(results) => self.scheduler.on_read(results, &mut self.cx),
+            Input::Scanned(answer) => self.scheduler.on_scanned(answer, &mut self.cx),
             Input::Unreachable(node) => self.scheduler.on_unreachable(&node),
         }
     }

@@ -28,7 +28,7 @@ impl Pages {
     pub fn begin_batch(&mut self, draft: &ClosedGeneration) -> Option<impl Iterator<Item = (usize, Gap)>> {
         self.batch = self.wanted.pop_front()?;
         Some(draft.sources().iter().enumerate().filter_map(|(place, source)| {
-            let entries = self.batch.start..self.batch.end.min(source.ledgers.get(&LedgerId::INDEX)?.entries);
+            let entries = self.batch.start..self.batch.end.min(source.ledgers.get(LedgerId::INDEX)?.entries);
             (!entries.is_empty()).then_some((place, Gap { ledger: LedgerId::INDEX, entries }))
         }))
     }

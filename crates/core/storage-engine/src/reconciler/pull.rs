@@ -7,13 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ledger::protocol::{Read, ReadId, ReadResult, Span};
+use ledger::protocol::{Read, ReadId, ReadResult, Scanned, Span};
 use ledger::reconcile::Gap;
-use ledger::{ClosedGeneration, Entry, EntryId, Holder, Key, LedgerId, NodeName, Time, read_time};
+use ledger::{ClosedGeneration, Entry, EntryId, Holder, Key, LedgerId, Level, NodeName, Time, read_time};
 
+use super::Output;
 use super::context::Context;
 use super::pace::{Pace, ROUND_BYTES_MIN};
 use super::pages::Pages;
+use super::scans::Scans;
 use super::tuning::PULL_TIMEOUT;
 
 /// However little a read brings, it counts for so much of its round, which bounds their number.
@@ -27,6 +29,8 @@ const STORE_AFTER: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(super) struct Pull {
     key: Key,
+    /// While they go on, they know what is wanted.
+    scans: Option<Scans>,
     wanted: VecDeque<Want>,
     asked: BTreeMap<ReadId, (NodeName, Want)>,
     /// When the round that is under way was asked for, until its answers are in.
@@ -90,10 +94,15 @@ impl Pull {
         Self { key, rounds, awaits_disk: true, ..Self::default() }
     }
 
-    pub fn start(&mut self, closed: &ClosedGeneration, gaps: impl Iterator<Item = Gap>) {
+    pub fn start(&mut self, closed: &ClosedGeneration, gaps: impl Iterator<Item = Gap>, level: Level) {
         self.awaits_disk = false;
         if !closed.is_draft() {
-            return self.wanted.extend(gaps.map(|gap| Want::new(gap, None)));
+            let gaps = Vec::from_iter(gaps);
+            self.scans = Scans::of(closed, &gaps).filter(|_| level >= Level::TWO);
+            if self.scans.is_none() {
+                self.wanted.extend(gaps.into_iter().map(|gap| Want::new(gap, None)));
+            }
+            return;
         }
         let pages = self.pages.insert(Pages::default());
         for Gap { ledger, entries } in gaps {
@@ -145,11 +154,12 @@ impl Pull {
         store_bytes: u64,
     ) -> Step<'a> {
         let timeout_at = self.asked_at.map_or(Time::NEVER, |at| at + PULL_TIMEOUT);
-        while let Some((_, (source, _))) = self.asked.first_key_value().filter(|_| timeout_at <= now) {
+        while let Some(source) = self.awaited().filter(|_| timeout_at <= now).cloned() {
             probe::reached("reconcile: a source timed out");
-            self.give_up_on(&source.clone());
+            self.give_up_on(&source);
         }
-        if let Some(asked_at) = self.asked_at.take_if(|_| self.asked.is_empty())
+        let is_answered = self.awaited().is_none();
+        if let Some(asked_at) = self.asked_at.take_if(|_| is_answered)
             && !self.is_merge()
         {
             pace.on_answered(now - asked_at);
@@ -158,37 +168,55 @@ impl Pull {
             self.make_pages(closed);
         }
         let memory_bytes = || ledger::payload_bytes(&self.gathered) + size_of_val(&self.gathered[..]) as u64;
-        let has_enough = || {
-            self.wanted.is_empty()
-                || now - self.gathering_since >= STORE_AFTER
-                || memory_bytes() >= store_bytes
-        };
+        let wants_more = self.scans.is_some() || !self.wanted.is_empty();
+        let has_enough =
+            || !wants_more || now - self.gathering_since >= STORE_AFTER || memory_bytes() >= store_bytes;
         match closed {
             _ if self.awaits_disk => Step::Wait(Time::NEVER),
             None => Step::Done,
-            Some(_) if !self.asked.is_empty() => Step::Wait(timeout_at),
+            Some(_) if !is_answered => Step::Wait(timeout_at),
             Some(_) if !self.gathered.is_empty() && has_enough() => {
                 self.awaits_disk = true;
                 Step::Store(std::mem::take(&mut self.gathered))
             }
-            Some(closed) if !self.wanted.is_empty() => Step::Ask(closed),
+            Some(closed) if wants_more => Step::Ask(closed),
             Some(_) => Step::Done,
         }
     }
 
-    /// A round's reads for each source, and the bytes to count against the rate limit.
+    /// One of the sources whose answers it waits for.
+    fn awaited(&self) -> Option<&NodeName> {
+        let scanned = self.scans.as_ref().and_then(Scans::awaited);
+        scanned.or(self.asked.first_key_value().map(|(_, (source, _))| source))
+    }
+
+    /// A round's questions to its sources, and the bytes to count against the rate limit.
     pub fn ask(
         &mut self,
         closed: &ClosedGeneration,
         round_bytes: u64,
         cx: &Context,
         mut next_id: impl FnMut() -> ReadId,
-    ) -> (BTreeMap<NodeName, Vec<Read>>, u64) {
+    ) -> (Vec<Output>, u64) {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
         let mut bytes = 0;
         let mut counted = 0;
         self.asked_at = Some(cx.now);
         self.rounds += 1;
+        if let Some(mut scans) = self.scans.take() {
+            let may_ask = |it: &&Holder| {
+                it.node != cx.me.node && !self.unresponsive.contains(&it.node) && cx.roster.is_readable(it)
+            };
+            let mut sources = best_of(closed.seats.iter().flatten().filter(may_ask).collect(), cx);
+            sources.retain(|holder| scans.may_ask(&holder.node));
+            if let Some(source) = sources.get(self.rounds % sources.len().max(1)) {
+                probe::reached("reconcile: a source is scanned");
+                let (scan, bytes) = scans.ask(&source.node, next_id(), self.key, round_bytes);
+                self.scans = Some(scans);
+                return (vec![Output::Scan(source.node.clone(), scan)], bytes);
+            }
+            self.wanted.extend(scans.into_gaps().map(|gap| Want::new(gap, None)));
+        }
         while bytes < round_bytes
             && (self.asked.len() as u64) < round_bytes / READ_WEIGHT_MIN
             && let Some(mut want) = self.wanted.pop_front()
@@ -197,21 +225,10 @@ impl Pull {
             let origin = want.origin.and_then(|origin| closed.sources().get(origin.source));
             let ledgers = origin.map_or(&closed.ledgers, |origin| &origin.ledgers);
             // A draft that has come into force meanwhile has no sources. The next pull asks its other holders.
-            let Some(extent) = ledgers.get(&ledger).filter(|_| origin.is_some() == self.is_merge()) else {
+            let Some(extent) = ledgers.get(ledger).filter(|_| origin.is_some() == self.is_merge()) else {
                 continue;
             };
-            let mut sources = self.unasked(closed, &want, cx);
-            if sources.iter().any(|holder| cx.roster.is_readable(holder)) {
-                sources.retain(|holder| cx.roster.is_readable(holder));
-            }
-            let time_of = |holder: &&Holder| {
-                cx.read_times.get(&holder.node).copied().unwrap_or_default().expected(cx.now)
-            };
-            let quickest = sources.iter().map(time_of).min().unwrap_or_default();
-            sources.retain(|holder| !read_time::is_slow(time_of(holder), quickest));
-            if !sources.iter().all(|holder| cx.is_far(&holder.node)) {
-                sources.retain(|holder| !cx.is_far(&holder.node));
-            }
+            let sources = best_of(self.unasked(closed, &want, cx), cx);
             let turn = self.rounds + (bytes / ROUND_BYTES_MIN) as usize;
             let Some(source) = sources.get(turn % sources.len().max(1)) else {
                 self.skip(want);
@@ -242,7 +259,7 @@ impl Pull {
             }
             self.asked.insert(id, (source.node.clone(), want));
         }
-        (reads, counted)
+        (reads.into_iter().map(|(source, reads)| Output::Read(source, reads)).collect(), counted)
     }
 
     /// The nodes that may have the first entry that is wanted, and have yet to say that they lack it.
@@ -285,20 +302,14 @@ impl Pull {
 
     pub fn on_read(&mut self, result: ReadResult, cx: &mut Context) {
         let Some((source, mut want)) = self.asked.remove(&result.id) else { return };
-        self.was_answered = true;
-        if let Some(asked_at) = self.asked_at {
-            cx.read_times.entry(source.clone()).or_default().note(cx.now - asked_at, cx.now);
-        }
         let Gap { ledger, entries } = want.gap.clone();
         let intact = result.payloads.into_iter().take_while(|payload| payload.is_intact());
         let before = self.gathered.len();
-        if before == 0 {
-            self.gathering_since = cx.now;
-        }
-        self.gathered.extend(entries.clone().zip(intact).map(|(id, payload)| Entry { ledger, id, payload }));
-        if cx.is_far(&source) {
-            cx.counts.pulled_cross_rack_bytes += ledger::payload_bytes(&self.gathered[before..]);
-        }
+        self.gather(
+            &source,
+            entries.clone().zip(intact).map(|(id, payload)| Entry { ledger, id, payload }),
+            cx,
+        );
         let next = entries.start + (self.gathered.len() - before) as u64;
         if let Some((origin, pages)) = want.origin.zip(self.pages.as_mut()) {
             if ledger == LedgerId::INDEX {
@@ -319,7 +330,34 @@ impl Pull {
         }
     }
 
+    pub fn on_scanned(&mut self, answer: Scanned, cx: &mut Context) {
+        if let Some(scans) = self.scans.as_mut().filter(|scans| scans.awaits(answer.id)) {
+            let (source, entries) = scans.on_answer(answer);
+            self.scans.take_if(|scans| scans.lack_nothing());
+            self.gather(&source, entries, cx);
+        }
+    }
+
+    /// Keeps what a source has answered.
+    fn gather(&mut self, source: &NodeName, entries: impl IntoIterator<Item = Entry>, cx: &mut Context) {
+        self.was_answered = true;
+        if let Some(asked_at) = self.asked_at {
+            cx.read_times.entry(source.clone()).or_default().note(cx.now - asked_at, cx.now);
+        }
+        let before = self.gathered.len();
+        if before == 0 {
+            self.gathering_since = cx.now;
+        }
+        self.gathered.extend(entries);
+        if cx.is_far(source) {
+            cx.counts.pulled_cross_rack_bytes += ledger::payload_bytes(&self.gathered[before..]);
+        }
+    }
+
     pub fn give_up_on(&mut self, node: &NodeName) {
+        if self.scans.as_mut().is_some_and(|scans| scans.give_up_on(node)) {
+            self.unresponsive.insert(node.clone());
+        }
         let ids: Vec<_> =
             self.asked.iter().filter(|(_, (source, _))| source == node).map(|(&id, _)| id).collect();
         for (source, want) in ids.into_iter().filter_map(|id| self.asked.remove(&id)) {
@@ -327,4 +365,19 @@ impl Pull {
             self.wanted.push_front(want);
         }
     }
+}
+
+/// Those of the `sources` that are readable, prompt and near, as far as any is.
+fn best_of<'a>(mut sources: Vec<&'a Holder>, cx: &Context) -> Vec<&'a Holder> {
+    if sources.iter().any(|holder| cx.roster.is_readable(holder)) {
+        sources.retain(|holder| cx.roster.is_readable(holder));
+    }
+    let time_of =
+        |holder: &&Holder| cx.read_times.get(&holder.node).copied().unwrap_or_default().expected(cx.now);
+    let quickest = sources.iter().map(time_of).min().unwrap_or_default();
+    sources.retain(|holder| !read_time::is_slow(time_of(holder), quickest));
+    if !sources.iter().all(|holder| cx.is_far(&holder.node)) {
+        sources.retain(|holder| !cx.is_far(&holder.node));
+    }
+    sources
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ledger::reconcile::{News, Question};
 use ledger::roll_call::{Notes, Roll, Signature};
-use ledger::{Key, RollCallId, ShardId, StorageState, Time};
+use ledger::{Key, Pledge, RollCallId, ShardId, StorageRecord, StorageState, Time};
 use rand::RngExt;
 
 use super::Output;
@@ -31,10 +31,8 @@ pub(super) struct Attendance {
     pub has_checked: bool,
     /// What the disk had signed when it last took note.
     pub signed: Option<RollCallId>,
-    /// The roll that is being noted lacks this node's signature.
-    must_check: bool,
-    /// The roll that is being noted waits for an upgrade to end.
-    defers_pledges: bool,
+    /// The roll that is being noted.
+    roll: Option<Box<Roll>>,
     /// The watch last showed a roll call that is not over.
     is_under_way: bool,
     /// How long to wait after the signature that is under way.
@@ -68,7 +66,11 @@ impl Attendance {
                     (&before.rack, before.state, &before.pledge) != (&node.rack, node.state, &node.pledge)
                 });
                 let has_racks = node.rack.is_some() || cx.roster.racks().count() > 0;
-                let is_for_all = *name == cx.me.node || node.state == StorageState::Lost;
+                let is_own = *name == cx.me.node;
+                if is_own && cx.roster.record(name).is_some_and(|before| only_advances_join(before, node)) {
+                    return;
+                }
+                let is_for_all = is_own || node.state == StorageState::Lost;
                 let may_need_a_witness = is_joining || (has_racks && may_change_pledges);
                 is_for_all || (may_need_a_witness && !self.is_wanted && self.take_turn(cx))
             }
@@ -109,23 +111,30 @@ impl Attendance {
     }
 
     pub fn on_roll(&mut self, roll: Box<Roll>, cx: &mut Context) {
-        self.must_check = roll.nodes.get(&cx.me.node).is_none_or(|own| own.standing.signed != roll.call.id);
-        self.defers_pledges = roll.defers_pledges;
+        self.roll = Some(roll.clone());
         cx.start(Maintenance::Note(roll));
     }
 
     pub fn on_noted(&mut self, notes: Notes, watermarks: Vec<Key>, is_saved: bool, cx: &mut Context) {
+        let roll = self.roll.take().expect("it has been read");
+        let must_check = roll.nodes.get(&cx.me.node).is_none_or(|own| own.standing.signed != roll.call.id);
         // A disk that has only now turned out to be empty must read the roll again, and ask for more.
         self.is_wanted |= self.signed.replace(notes.signed).is_none() && notes.signed == RollCallId::NONE;
         // Nothing else would tell when there is room to witness a join, or when the last broker has been upgraded.
-        let must_repeat = !is_saved || self.defers_pledges;
+        let must_repeat = !is_saved || roll.defers_pledges;
         self.is_wanted |= must_repeat;
-        let mut keys = if self.must_check || !self.has_checked { watermarks } else { Vec::new() };
+        let mut keys = if must_check || !self.has_checked { watermarks } else { Vec::new() };
         // If the question goes unanswered, the next sweep finds these again.
         keys.extend(std::mem::take(&mut self.unreported).into_values());
         let signature = Signature { signer: cx.me.holder(), notes, is_saved, random: cx.rng.random() };
         self.rest = if must_repeat { 4 * cx.tuning.retry() } else { Duration::ZERO };
-        cx.outputs.push(Output::Ask(Question::Sign(signature.into(), keys)));
+        // Signing reads the roll again. What has changed since this reading, the watch will tell.
+        if self.has_checked && keys.is_empty() && roll.call.is_over && roll.next_edit(&signature).is_none() {
+            probe::reached("roll call: a node finds nothing to sign");
+            self.not_before = spread(cx) + self.rest;
+        } else {
+            cx.outputs.push(Output::Ask(Question::Sign(signature.into(), keys)));
+        }
     }
 
     pub fn on_signed(&mut self, sweeper: &mut Sweeper, cx: &mut Context) {
@@ -139,6 +148,17 @@ impl Attendance {
         self.is_wanted = true;
         self.not_before = spread(cx) + cx.tuning.retry();
     }
+}
+
+/// Whether a node that is no member yet has only pledged, signed or gained a witness. None of those leaves it anything to do.
+fn only_advances_join(before: &StorageRecord, after: &StorageRecord) -> bool {
+    let rack = before.pledge.rack.clone().or_else(|| after.pledge.rack.clone());
+    let advanced = StorageRecord {
+        standing: after.standing.clone(),
+        pledge: Pledge { rack, ..before.pledge },
+        ..before.clone()
+    };
+    !after.standing.is_member && after.standing.signed >= before.standing.signed && advanced == *after
 }
 
 fn spread(cx: &mut Context) -> Time {

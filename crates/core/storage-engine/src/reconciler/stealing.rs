@@ -74,7 +74,7 @@ impl Stealing {
                     state.reassignment.as_ref().filter(|it| it.seat == planned.seat).unwrap_or(planned);
                 let bytes = match before.remove(&(key, *seat)) {
                     Some((_, bytes)) => bytes,
-                    None => closed.ledgers.values().map(|extent| extent.bytes).sum(),
+                    None => closed.ledgers.bytes(),
                 };
                 let fresh = || Target { began_at: cx.now, ..Target::default() };
                 self.targets.entry(target.clone()).or_insert_with(fresh).queue.insert((key, *seat), bytes);

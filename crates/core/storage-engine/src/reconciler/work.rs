@@ -5,11 +5,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::protocol::{ReadId, ReadResult};
+use ledger::protocol::{ReadId, ReadResult, Scanned};
 use ledger::reconcile::gaps;
 use ledger::{Key, NodeName, Time};
 
-use super::Output;
 use super::context::Context;
 use super::generation::{Surveyed, Work};
 use super::pace::{Pace, ROUND_BYTES_MIN};
@@ -150,7 +149,7 @@ impl Scheduler {
         let pull = self.pulls.get_mut(&key).expect("the work is a pull");
         if let (MaintenanceResult::Inventory(held), Some(closed)) = (&result, cx.generations[&key].closed()) {
             let share = closed.share_of(&cx.me.holder());
-            pull.start(closed, gaps(closed, cx.replication, share, &held.ledgers));
+            pull.start(closed, gaps(closed, cx.replication, share, &held.ledgers), cx.counts.level);
         } else if result == MaintenanceResult::Full {
             probe::reached("reconcile: no room for a pull");
             self.end_pull(key, cx);
@@ -167,6 +166,12 @@ impl Scheduler {
             if let Some(pull) = self.pulls.values_mut().find(|pull| pull.awaits(result.id)) {
                 pull.on_read(result, cx);
             }
+        }
+    }
+
+    pub fn on_scanned(&mut self, answer: Scanned, cx: &mut Context) {
+        if let Some(pull) = self.pulls.get_mut(&answer.key) {
+            pull.on_scanned(answer, cx);
         }
     }
 
@@ -220,7 +225,7 @@ impl Scheduler {
                         ReadId(cx.me.incarnation.0.wrapping_add(self.reads_sent))
                     };
                     let round_bytes = if closed.is_draft() { ROUND_BYTES_MIN } else { self.pace.round_bytes };
-                    let (reads, bytes) =
+                    let (questions, bytes) =
                         pull.ask(closed, round_bytes.min(cx.tuning.pull_bytes / 2), cx, next_id);
                     if closed.is_draft() {
                         self.merge_at =
@@ -229,7 +234,7 @@ impl Scheduler {
                         self.pace.on_asked(bytes, cx.now, cx.tuning.repair_bytes_per_second);
                     }
 
-                    cx.outputs.extend(reads.into_iter().map(|(source, reads)| Output::Read(source, reads)));
+                    cx.outputs.extend(questions);
                 }
                 Step::Done => break,
             }
@@ -297,7 +302,7 @@ fn begin(key: Key, work: Work, cx: &mut Context) {
         Work::Survey | Work::Pull => Maintenance::Survey(key),
         Work::Scrub => Maintenance::Scrub(key),
         Work::Reclaim => {
-            let keep: Vec<_> = state.closed().expect("it has a record").ledgers.keys().copied().collect();
+            let keep: Vec<_> = state.closed().expect("it has a record").ledgers.ids().collect();
             state.ledgers_kept = Some(keep.len());
             Maintenance::Reclaim(key, keep)
         }

@@ -357,7 +357,7 @@ impl Buffer {
             let share = contents.entry(key).or_default();
             while let Some(place) = counted.next_if(|place| slot_at(place).key == key) {
                 if let Some(later) = ahead.next() {
-                    branches::prefetch_read_data::<Slot, 0>(slot_at(later));
+                    prefetch(slot_at(later));
                 }
                 match self.closed[place.1].item(slot_at(place)) {
                     Item::Entry(held) => share.entries.push(held.entry),

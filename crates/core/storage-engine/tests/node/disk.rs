@@ -33,6 +33,7 @@ pub struct FaultyDisk {
     pub capacity: Cell<Option<u64>>,
     pub files_max: Cell<Option<u64>>,
     pub bytes_read: Cell<u64>,
+    pub reads: Cell<u64>,
     pub bytes_written: Cell<u64>,
     /// What has been written to the [archive's files](Self::archived).
     pub bytes_archived: Cell<u64>,
@@ -164,6 +165,7 @@ impl Disk for FaultyDisk {
         let written = &self.files.borrow()[self.find(name)?].written;
         let rest = written.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();
+        self.reads.set(self.reads.get() + 1);
         self.bytes_read.set(self.bytes_read.get() + bytes.len() as u64);
         Ok(bytes)
     }

@@ -14,5 +14,6 @@ mod own_files;
 mod requests;
 mod rewriting;
 mod rig;
+mod scans;
 mod space;
 mod watermarks;

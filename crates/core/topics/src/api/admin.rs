@@ -18,6 +18,7 @@ use super::backlog::Drops;
 use super::event::LastId;
 use super::flow::Rate;
 pub use super::former_names::FormerNames;
+pub use super::mark::Mark;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
 
@@ -190,6 +191,15 @@ pub enum Verb {
     },
     /// Deletes the topics that this shard holds for that clearance, and is answered alike. It needs level 2.
     DeleteHeld(IntentId),
+    /// Acks all that lies before a place. It needs level 2.
+    SkipBefore {
+        /// The subscription's name.
+        name: SmolStr,
+        /// An entry, or the place after one.
+        place: MessageId,
+    },
+    /// Answered with the [`Outcome::Bytes`] of all that lies at this place or later. It needs level 2.
+    WeighFrom(MessageId),
 }
 
 /// How much of an operator's seek is to be done.
@@ -268,17 +278,6 @@ pub enum Condition {
     Unused,
 }
 
-/// A moment in the life of a topic and its shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// No two owners have the same generation open.
-    pub(crate) generation: GenerationId,
-    /// How many changes this owner had counted.
-    pub(crate) changes: u64,
-    /// Where the topic ended. No skip goes further.
-    pub(crate) end: u64,
-}
-
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -314,6 +313,8 @@ pub enum Outcome {
     LastId(LastId),
     /// What a coordinator or a topic knows of transactions.
     Transactions(Box<super::transactions::Report>),
+    /// An estimate of a size. Only a verb of level 2 is answered so.
+    Bytes(u64),
 }
 
 /// Where a topic's owner is.

@@ -341,6 +341,8 @@ pub enum TopicNews {
     JoinedWithProofs { guest: u64, held: Vec<(u16, Option<Proof>)>, filters: Vec<Filter>, must_listen: bool },
     /// The guest that was to depart is gone.
     Departed,
+    /// The question has arrived, and waits its turn.
+    Queued,
 }
 
 /// A stretch of what one side of a run has to say, and how much it has heard from the other.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::lane_id::LaneId;
+use super::mark::Mark;
 
 /// What the name of such a subscription begins with.
 pub const SUBSCRIPTION_PREFIX: &str = "kafka:";
@@ -40,6 +41,8 @@ pub enum Hold {
     Exactly(u64),
     /// Nothing, since its offset is deleted.
     Nothing,
+    /// Nothing yet. The topic is to be made, since the catalogue has listed it after this mark.
+    Later(Mark),
 }
 
 /// The owner's answer, which is durable.
@@ -47,8 +50,8 @@ pub enum Hold {
 pub enum Followed {
     /// It is done, or a later commit has been. The topic has this ordinal.
     Done(u64),
-    /// The shard has no such topic yet.
-    NoTopic,
+    /// The shard has no such topic yet, at this mark.
+    NoTopic(Mark),
     /// The topic that was meant has been deleted.
     Gone,
     /// The topic has no room for the subscription, or a consumer of another kind has its name.

@@ -18,6 +18,8 @@ pub enum Target {
     Index(u64),
     /// To the first entry that was published at this time or later, or to one before it.
     Time(WallTime),
+    /// As [`Self::Index`], or without one as [`Self::End`]. The topic is to begin there, unless somebody holds what lies before.
+    NewFirst(Option<u64>),
 }
 
 /// Where a reader has gone.
@@ -77,6 +79,8 @@ pub enum Unplaced {
     UnknownProducer,
     /// It does not follow the producer's last batch.
     OutOfOrder,
+    /// It is stored already, at an index that is no longer known.
+    StoredBefore,
     /// The producer has gone on to a later epoch.
     OldEpoch,
     /// The namespace has no memory for another producer.

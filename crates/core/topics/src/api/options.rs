@@ -51,7 +51,7 @@ pub struct ProducerOptions {
     pub has_unmixed_batches: bool,
     /// How often it says that it has reconnected.
     pub reconnections: u64,
-    /// Whether it may reconnect without saying so, if its client has that habit.
+    /// Whether it may reconnect without saying so, if its client has that quirk.
     pub may_hide_reconnection: bool,
     /// Whether it publishes devices' wills. Those were admitted with their sessions, which wait for them, so they pass limits.
     pub is_for_wills: bool,

@@ -177,7 +177,7 @@ impl Sizes {
             return;
         }
         *self = Self { fresh_from: checkpoint, standing: Standing::Unsaved, ..Self::default() };
-        for link in chain.links() {
+        for link in chain.links().iter() {
             let (entries, end) = (link.end - start, link.end.min(checkpoint));
             if start < end {
                 let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);

@@ -3,7 +3,7 @@
 use ledger::{Payload, WallTime};
 use message::{Batched, Body, Metadata};
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 use crate::entries::metadata_of;
 use crate::shelf::Row;
 use crate::stored::{Deletion, RowForm, SavedBlock, SavedLedger, SavedTable};
@@ -136,7 +136,7 @@ impl Draft {
 fn reduced(row: &Row, indexes: Vec<u32>, survivors: &[Batched]) -> Row {
     let (thinned, bytes) = (row.body.thinned_to(survivors), row.body.bytes.len());
     let would_grow = thinned.bytes.len() > bytes
-        || thinned.bytes_with_placeholders(&indexes) > bytes.max(Habits::SHARED_SIZE_MIN);
+        || thinned.bytes_with_placeholders(&indexes) > bytes.max(ClientQuirks::SHARED_SIZE_MIN);
     if would_grow && !matches!(row.form, RowForm::Thinned(_)) {
         Row { offset: row.offset, form: RowForm::Masked(indexes), body: row.body.clone() }
     } else {

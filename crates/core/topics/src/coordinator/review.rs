@@ -8,7 +8,7 @@ use budget::Budget;
 use ledger::{Now, ShardId, Time, WallTime};
 
 use super::block::Stage;
-use super::{Coordinator, REVIEW_INTERVAL};
+use super::{Coordinator, OPEN_BYTES, REVIEW_INTERVAL};
 use crate::settings::TopicTuning;
 use crate::stored::CoordinatorRecord;
 
@@ -16,6 +16,8 @@ use crate::stored::CoordinatorRecord;
 const RETIRED_BYTES_MAX: usize = 4 << 20;
 /// A block that is not used retires after this part of the time for which endings are kept.
 const IDLE_SHARE: u64 = 36;
+/// It retires at once if its subject has less room than this, which a transaction and a new block take.
+const SPARE_BYTES: usize = 2 * OPEN_BYTES;
 /// Whatever the wall clock says, an owner keeps a retired block for this part of that time by its own.
 const HELD_SHARE: u64 = 6;
 
@@ -84,7 +86,11 @@ impl Coordinator {
         for (&first, block) in self.blocks.iter_mut().rev() {
             let is_over = match block.stage {
                 Stage::Own { next, used_at } => {
-                    next == block.numbers.end || age(used_at) > memory_millis / IDLE_SHARE
+                    // The subject's blocks lie at many coordinators, and the one that must refuse it may have none.
+                    let is_in_the_way =
+                        block.charge.as_ref().is_some_and(|it| !it.account().admits(SPARE_BYTES))
+                            && !probe::planted(probe::Bug::IdleBlocksKeepMemory);
+                    next == block.numbers.end || age(used_at) > memory_millis / IDLE_SHARE || is_in_the_way
                 }
                 Stage::Inherited(until) => until.is_some_and(|until| until <= now),
                 Stage::Retired(since) => {

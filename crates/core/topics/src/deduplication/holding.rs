@@ -10,7 +10,7 @@ use super::names::{Names, STRAYS};
 use super::naming::Naming;
 use super::quirks::Resending;
 use super::session::{Session, Stage};
-use crate::api::{Address, Habits};
+use crate::api::{Address, ClientQuirks};
 use crate::connections::Connections;
 use crate::entries::Offset;
 
@@ -47,9 +47,15 @@ impl Names {
 
     /// Lets the producer send. All that earlier producers sent must be confirmed. Returns the sequence number that
     /// it should count on from.
-    pub fn welcome(&mut self, id: NameId, habits: Habits, reconnections: u64, rule: Rule) -> i64 {
+    pub fn welcome(
+        &mut self,
+        id: NameId,
+        client_quirks: ClientQuirks,
+        reconnections: u64,
+        rule: Rule,
+    ) -> i64 {
         let name = self.all.get_mut(&id).expect("a name in use is not forgotten");
-        let client = Resending::of(habits);
+        let client = Resending::of(client_quirks);
         let may_resend = match name.naming {
             Naming::Restamping => client.restamps,
             Naming::Chosen | Naming::Generated if reconnections > 0 => true,
@@ -64,7 +70,7 @@ impl Names {
             session.stage = Stage::Sending;
             session.resends_from = may_resend.then_some(0);
             session.accepted = name.numbers;
-            session.quirks.on_welcome(habits);
+            session.quirks.on_welcome(client_quirks);
             (name.is_unanswered, name.left_repeating) = (false, false);
             self.edit_count(id, |count| count.welcome());
         }
@@ -72,14 +78,14 @@ impl Names {
     }
 
     /// The producer itself asks to be detached. [`Self::release`] must follow.
-    pub fn note_close(&mut self, id: NameId, habits: Habits) {
+    pub fn note_close(&mut self, id: NameId, client_quirks: ClientQuirks) {
         let has_strays = self.find(STRAYS, "").is_some_and(|strays| !self.all[&strays].history.is_empty());
         self.edit(id, |name| {
             // A client also closes an attach that has timed out, and then tries again. That one has sent nothing.
             let Some(session) = name.session.as_mut().filter(|session| session.has_sent) else { return };
             // It will not resend what gets no receipt.
             session.repeats_numbers = false;
-            if Resending::of(habits).closes_for_good || probe::planted(Bug::EveryCloseIsFinal) {
+            if Resending::of(client_quirks).closes_for_good || probe::planted(Bug::EveryCloseIsFinal) {
                 probe::reached("deduplication: a producer closes for good");
                 name.parting = Parting::ClosedForGood;
                 session.remove_receipted(Offset::MAX, &mut name.history);

@@ -49,6 +49,7 @@ mod verdict;
 
 pub use self::fingerprint::HashKey;
 pub use self::forgetting::Leftovers;
+pub use self::memory::Memory;
 pub use self::name::NameId;
 pub use self::names::Names;
 pub use self::naming::Naming;

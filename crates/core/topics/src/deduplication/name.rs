@@ -14,7 +14,7 @@ use super::quirks::Count;
 use super::session::Session;
 use super::verdict::Stamp;
 use crate::api::{Address, Counting, Rate};
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_boxed;
 use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
@@ -138,9 +138,14 @@ impl Name {
     /// Asks for what a send needs beside the name itself.
     #[inline]
     pub fn prefetch_parts(&self) {
-        if let Some(session) = self.session.as_deref() {
-            prefetch(session);
-        }
+        prefetch_boxed(&self.session);
+        self.prefetch_saved();
+    }
+
+    /// Asks for those of its parts that a commit reads.
+    #[inline]
+    pub(super) fn prefetch_saved(&self) {
+        prefetch_boxed(&self.count);
         self.history.prefetch_newest();
     }
 

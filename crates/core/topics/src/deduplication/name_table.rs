@@ -8,6 +8,7 @@ use std::ops::{Index, Range};
 use smallvec::SmallVec;
 
 use super::name::{Name, NameId};
+use crate::prefetch::prefetch;
 
 /// So many need no allocation.
 const INLINE_MAX: usize = 4;
@@ -35,6 +36,15 @@ impl NameTable {
 
     pub fn ids(&self) -> impl Iterator<Item = NameId> {
         self.first.iter().map(|&(id, _)| id).chain(self.others.keys().copied())
+    }
+
+    /// Asks for what [`Self::index_of`] reads, if the table does not lie inline and still has its first name.
+    #[inline]
+    pub fn prefetch_place(&self, id: NameId) {
+        if self.first.spilled() {
+            prefetch(self.first.as_ptr());
+            prefetch(self.first.as_ptr().wrapping_add((id.0 as usize).min(self.first.len())));
+        }
     }
 
     /// The place of a name among the first. Ids count up, so it follows from the id unless some have been removed.

@@ -82,16 +82,19 @@ impl Names {
     /// Asks for what a send needs of its name.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, id: NameId) {
-        if matches!(pass, Pass::Parties | Pass::Details)
-            && let Some(name) = self.get(id)
-        {
-            if pass == Pass::Parties { prefetch(name) } else { name.prefetch_parts() }
+        match pass {
+            Pass::Shard | Pass::Lists | Pass::Topic => {}
+            Pass::Parties => self.all.prefetch_place(id),
+            Pass::Details => self.get(id).into_iter().for_each(|name| prefetch(name)),
+            Pass::Leaves => self.get(id).into_iter().for_each(Name::prefetch_parts),
         }
     }
 
     /// The same for its first few names.
     pub fn prefetch_first(&self, pass: Pass) {
-        if matches!(pass, Pass::Parties | Pass::Details) {
+        if pass == Pass::Parties {
+            self.all.prefetch_place(NameId::default());
+        } else if matches!(pass, Pass::Details | Pass::Leaves) {
             self.all.iter().take(NAMES_PREFETCHED).for_each(|(&id, _)| self.prefetch(pass, id));
         }
     }

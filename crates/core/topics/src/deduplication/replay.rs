@@ -12,12 +12,11 @@ use super::verdict::Stamp;
 use crate::entries::Offset;
 
 impl Names {
-    /// What to store for a new send. If other subjects spell its name alike, a mark tells a takeover whose it is.
-    pub fn mark(&self, id: NameId, stamp: Stamp, body: Body) -> Body {
-        match self.key.filter(|_| stamp.sequence.is_some() && self.all[&id].has_namesake) {
-            Some(key) => body.marked(mark_of(key, id, key.fingerprint(&[&body.bytes]))),
-            None => body,
-        }
+    /// What to store in place of a new send, if other subjects spell its name alike. A mark tells a takeover whose it is.
+    #[inline]
+    pub fn mark(&self, id: NameId, stamp: Stamp, body: &Body) -> Option<Body> {
+        let key = self.key.filter(|_| stamp.sequence.is_some() && self.all[&id].has_namesake)?;
+        Some(body.marked(mark_of(key, id, key.fingerprint(&[&body.bytes]))))
     }
 
     /// Remembers an entry that a takeover has found beyond the checkpoint. Only its metadata says who sent it.

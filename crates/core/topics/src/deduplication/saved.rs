@@ -11,7 +11,7 @@ use super::names::{NAMES_PREFETCHED, Names};
 use super::numbers::Numbers;
 use super::quirks::Count;
 use crate::entries::Offset;
-use crate::prefetch::{Pass, prefetch};
+use crate::prefetch::Pass;
 use crate::stored::{
     EntriesRecord, PossibleZero, Record, SavedAges, SavedCount, SavedCounts, SavedEntry, SavedName,
     SavedNames,
@@ -155,10 +155,11 @@ impl Names {
     /// Asks for the first names that have changed.
     #[inline(always)]
     pub fn prefetch_changed(&self, pass: Pass) {
-        if matches!(pass, Pass::Parties | Pass::Details) {
-            for name in self.changed.iter().take(NAMES_PREFETCHED).filter_map(|&id| self.get(id)) {
-                if pass == Pass::Parties { prefetch(name) } else { name.history.prefetch_newest() }
-            }
+        let changed = || self.changed.iter().take(NAMES_PREFETCHED);
+        match pass {
+            Pass::Shard | Pass::Lists | Pass::Topic => {}
+            Pass::Parties | Pass::Details => changed().for_each(|&id| self.prefetch(pass, id)),
+            Pass::Leaves => changed().filter_map(|&id| self.get(id)).for_each(Name::prefetch_saved),
         }
     }
 

@@ -12,7 +12,7 @@ use super::names::Names;
 use super::naming::Naming;
 use super::numbers::{Numbers, Sequence};
 use super::verdict::Verdict;
-use crate::api::{Address, Attachment, ClientId, Event, Events, Habits};
+use crate::api::{Address, Attachment, ClientId, ClientQuirks, Event, Events};
 use crate::connections::Connections;
 use crate::settings::TopicTuning;
 
@@ -140,7 +140,7 @@ impl Publisher {
         let id = names.hold(("p".into(), "".into()), route, HashKey([7; 16]));
         names.welcome(
             id,
-            Habits { counts_reconnections: true, closes_for_good: true, ..Habits::default() },
+            ClientQuirks { counts_reconnections: true, closes_for_good: true, ..ClientQuirks::default() },
             0,
             Rule::Bytes,
         );
@@ -197,7 +197,7 @@ fn a_name_without_a_producer_takes_no_more_than_it_is_charged() {
             let text = format!("truck-{number:06}");
             let body = Body::compose(&Metadata { producer_name: &text, ..Metadata::default() }, b"");
             let id = names.hold((text.as_str().into(), "".into()), producer, HashKey([7; 16]));
-            names.welcome(id, Habits::default(), 0, Rule::Bytes);
+            names.welcome(id, ClientQuirks::default(), 0, Rule::Bytes);
             let verdict = names.judge(id, &body.metadata().unwrap(), &body, Rule::Bytes, &tuning);
             let Verdict::New(stamp) = verdict else { panic!("{verdict:?}") };
             names.store(id, number, stamp, &body, 1, Rule::Bytes);

@@ -10,54 +10,11 @@ use ledger::log::Log;
 use ledger::protocol::Span;
 use ledger::{ClosedGeneration, Extent, GenerationFormat, GenerationId, LedgerId, Position, WallTime};
 
-use super::growth::reserve_sparingly;
+pub use super::links::LedgerStart;
+use super::links::{Link, Links};
 use super::numbering::Numbering;
 pub use super::offset::Offset;
 use super::page::{Page, Spot};
-
-/// Where a ledger begins, or where the first one from that generation on would.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LedgerStart {
-    pub generation: GenerationId,
-    pub offset: Offset,
-}
-
-impl LedgerStart {
-    /// Has storage delete the chain's earlier ledgers.
-    pub fn delete_before(self, ledger: LedgerId, log: &mut impl Log) {
-        log.trim(ledger, self.generation);
-    }
-}
-
-/// One ledger of the chain. It is never empty.
-#[derive(Clone, Copy, Debug)]
-pub struct Link {
-    /// If it is a volume's, the last generation that the volume stands for.
-    pub(super) generation: GenerationId,
-    /// The generation to read it from, which differs only for a volume.
-    pub(super) stored_in: GenerationId,
-    pub end: Offset,
-    pub bytes: u64,
-    /// No entry in it is younger.
-    pub newest: WallTime,
-}
-
-impl Link {
-    #[inline]
-    pub(super) fn is_volume(&self) -> bool {
-        self.stored_in != self.generation
-    }
-
-    /// Whether it may still grow, and so cannot be deleted yet.
-    pub fn is_open(&self, log: &impl Log) -> bool {
-        self.generation >= log.open_generation()
-    }
-
-    /// Where the chain would begin without this ledger and the earlier ones.
-    pub fn next_start(&self) -> LedgerStart {
-        LedgerStart { generation: self.generation.next(), offset: self.end }
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Chain {
@@ -68,7 +25,7 @@ pub struct Chain {
     start: Offset,
     /// The first entry whose transaction is undecided.
     stable_end: Option<Offset>,
-    pub(super) links: Vec<Link>,
+    pub(super) links: Links,
     pub(super) pages: Vec<Page>,
     /// The ledgers that its topic's tables have rows from, in order.
     pub(super) tabled: Box<[crate::stored::SavedLedger]>,
@@ -108,13 +65,13 @@ impl Chain {
 
     /// The generations of its oldest ledger and of its newest.
     pub fn generations(&self) -> Option<RangeInclusive<GenerationId>> {
-        Some(self.links.first()?.generation..=self.links.last()?.generation)
+        Some(self.links.get(0)?.generation..=self.links.last()?.generation)
     }
 
     /// The entries of its ledger in a closed generation that an operator has given up, unless that is not in the chain.
     pub fn lost_in(&self, generation: &ClosedGeneration, ledger: LedgerId) -> Option<Vec<Range<Offset>>> {
         let link = self.links.iter().find(|link| link.stored_in == generation.id)?;
-        let first = link.end - generation.ledgers.get(&ledger)?.entries;
+        let first = link.end - generation.ledgers.get(ledger)?.entries;
         Some(generation.lost.get(&ledger)?.iter().map(|lost| first + lost.start..first + lost.end).collect())
     }
 
@@ -125,7 +82,7 @@ impl Chain {
             let index = self.index_of(end - 1);
             let entry = end - 1 - self.first_of(index);
             let record =
-                ledger::volume::place_in(closed, self.links[index].stored_in).map(|index| &closed[index]);
+                ledger::volume::place_in(closed, self.links.at(index).stored_in).map(|index| &closed[index]);
             let ranges = record.and_then(|record| record.lost.get(&ledger));
             let Some(lost) = ranges.into_iter().flatten().find(|lost| lost.contains(&entry)) else { break };
             end -= entry + 1 - lost.start;
@@ -136,11 +93,11 @@ impl Chain {
     /// Where its newest ledger begins.
     pub fn anchor(&self) -> Option<LedgerStart> {
         let index = self.links.len().checked_sub(1)?;
-        if self.links[index].is_volume() {
-            let newest = self.original_in_volume(index, Spot::Offset(self.links[index].end - 1));
+        if self.links.at(index).is_volume() {
+            let newest = self.original_in_volume(index, Spot::Offset(self.links.at(index).end - 1));
             return Some(LedgerStart { generation: newest.generation, offset: newest.offsets.start });
         }
-        Some(LedgerStart { generation: self.links[index].generation, offset: self.first_of(index) })
+        Some(LedgerStart { generation: self.links.at(index).generation, offset: self.first_of(index) })
     }
 
     /// Whether a ledger that has not been trimmed still begins where it did. If not, one before it is missing.
@@ -149,7 +106,7 @@ impl Chain {
         match self.link_at(spot) {
             None => anchor.generation < self.base.generation,
             Some(index) if self.lacks(spot).is_some() => {
-                (self.first_of(index)..self.links[index].end).contains(&anchor.offset)
+                (self.first_of(index)..self.links.at(index).end).contains(&anchor.offset)
             }
             Some(_) => {
                 let offsets = self.offsets_in(anchor.generation);
@@ -183,8 +140,13 @@ impl Chain {
         }
     }
 
-    pub fn links(&self) -> &[Link] {
+    pub fn links(&self) -> &Links {
         &self.links
+    }
+
+    /// Packs the links that have been closed.
+    pub(super) fn shrink(&mut self) {
+        self.links.shrink();
     }
 
     /// Adds its ledger in a closed generation, unless that has been trimmed.
@@ -206,7 +168,6 @@ impl Chain {
     pub(super) fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
         if generation >= self.base.generation && extent.entries > 0 {
             let end = self.stored_end().saturating_add(extent.entries);
-            reserve_sparingly(&mut self.links);
             self.links.push(Link { generation, stored_in: generation, end, bytes: extent.bytes, newest });
         }
     }
@@ -226,7 +187,7 @@ impl Chain {
 
     /// Lets go of the ledgers before `base`.
     pub fn trim(&mut self, base: LedgerStart) {
-        self.links.retain(|link| link.generation >= base.generation);
+        self.links.replace(0..self.links.partition_point(|link| link.generation < base.generation), None);
         self.base = base;
         self.start = self.start.max(base.offset);
     }
@@ -243,24 +204,25 @@ impl Chain {
         self.first_of(earlier).max(self.start)
     }
 
-    pub fn link_of(&self, offset: Offset) -> &Link {
-        &self.links[self.index_of(offset)]
+    pub fn link_of(&self, offset: Offset) -> Link {
+        self.links.at(self.index_of(offset))
     }
 
     /// Where the entry was confirmed.
     pub fn position(&self, offset: Offset) -> Position {
         let index = self.index_of(offset);
-        if self.links[index].is_volume() {
+        let link = self.links.at(index);
+        if link.is_volume() {
             let original = self.original_in_volume(index, Spot::Offset(offset));
             return Position { generation: original.generation, entry: offset - original.offsets.start };
         }
-        Position { generation: self.links[index].generation, entry: offset - self.first_of(index) }
+        Position { generation: link.generation, entry: offset - self.first_of(index) }
     }
 
     /// As much of the start of `offsets` as lies in one ledger, and likely fits in `bytes_max`.
     pub fn span(&self, ledger: LedgerId, offsets: Range<Offset>, bytes_max: u32) -> Span {
         let index = self.index_of(offsets.start);
-        let link = self.links[index];
+        let link = self.links.at(index);
         let first = self.first_of(index);
         let entries = offsets.start - first..offsets.end.min(link.end) - first;
         let expected =
@@ -271,7 +233,8 @@ impl Chain {
     /// The size of an entry of the ledger that holds `offset`, rounded up.
     pub fn mean_bytes(&self, offset: Offset) -> u64 {
         let index = self.index_of(offset);
-        self.links[index].bytes / (self.links[index].end - self.first_of(index)) + 1
+        let link = self.links.at(index);
+        link.bytes / (link.end - self.first_of(index)) + 1
     }
 
     /// The offsets of all the ledgers that have any of these.
@@ -284,10 +247,11 @@ impl Chain {
     /// The size of the entries from `offset` on, taking those of one ledger to be alike.
     pub fn bytes_from(&self, offset: Offset) -> u64 {
         let index = self.links.partition_point(|link| link.end <= offset);
-        let Some((link, later)) = self.links[index..].split_first() else { return 0 };
+        let mut later = self.links.within(index..self.links.len());
+        let Some(link) = later.next() else { return 0 };
         let entries = link.end - self.first_of(index);
         let share = u128::from(link.bytes) * u128::from(entries.min(link.end - offset)) / u128::from(entries);
-        share as u64 + later.iter().map(|link| link.bytes).sum::<u64>()
+        share as u64 + later.map(|link| link.bytes).sum::<u64>()
     }
 
     fn index_of(&self, offset: Offset) -> usize {
@@ -304,6 +268,6 @@ impl Chain {
     }
 
     pub(super) fn first_of(&self, index: usize) -> Offset {
-        index.checked_sub(1).map_or(self.base.offset, |before| self.links[before].end)
+        index.checked_sub(1).map_or(self.base.offset, |before| self.links.at(before).end)
     }
 }

@@ -2,7 +2,8 @@
 
 use ledger::{GenerationId, ShardId};
 
-use super::chain::{Chain, Link, Offset};
+use super::chain::{Chain, Offset};
+use super::links::Link;
 use super::numbering::{has_tag, packed};
 use super::page::Spot;
 use crate::api::MessageId;
@@ -17,7 +18,7 @@ impl Chain {
 
     /// Whether any of its ledgers is from before the upgrade to format 3.
     pub fn has_format_2(&self) -> bool {
-        self.links.first().is_some_and(|link| link.generation < self.numbering.dense_below)
+        self.links.get(0).is_some_and(|link| link.generation < self.numbering.dense_below)
     }
 
     /// An id for the earlier chunks of the message whose last chunk is at `last`. It is above the id of every earlier
@@ -177,7 +178,7 @@ impl Chain {
 
     /// Its ledgers as an operator sees them. Entries before the start do not count, but their bytes do.
     pub fn report(&self) -> Vec<LedgerReport> {
-        let report = |(index, link): (usize, &Link)| LedgerReport {
+        let report = |(index, link): (usize, Link)| LedgerReport {
             generation: link.stored_in,
             number: self.numbering.ledger_number(link.generation),
             entries: link.end.saturating_sub(self.first_of(index).max(self.start())),

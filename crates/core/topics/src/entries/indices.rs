@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use budget::Charge;
+use budget::{Account, Charge};
 use ledger::GenerationId;
 use message::{Metadata, Series};
 use probe::Bug;
@@ -75,14 +75,14 @@ impl Indices {
         }
     }
 
-    /// Whether an index was given out since the last loss before the `open` generation.
-    pub fn is_of_era(index: u64, open: GenerationId) -> bool {
-        index >= era_of(open)
+    /// The number of the era that has this index.
+    pub fn era_with(index: u64) -> u16 {
+        (index >> ERA_BITS) as u16
     }
 
-    /// Whether this count began in the era of `index` or before, so that no salvage has come between the two.
-    pub fn began_by(&self, index: u64) -> bool {
-        self.scale.origin <= index
+    /// The number of the era in which a generation lies.
+    pub fn era_in(generation: GenerationId) -> u16 {
+        Self::era_with(era_of(generation))
     }
 
     /// Counts an entry that a takeover has found beyond the checkpoint.
@@ -169,6 +169,11 @@ impl Indices {
 
     pub fn load_batch(&mut self, batch: SavedBatch) {
         self.sequences.load(batch, self.confirmed);
+    }
+
+    /// That through which the topic's namespace pays for them, if there are any.
+    pub fn account(&self) -> Option<&Account> {
+        self.sequences.account()
     }
 
     /// Forgets the producers that have sent nothing for at least `memory`, of which some more has `passed`.

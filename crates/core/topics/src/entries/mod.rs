@@ -7,6 +7,7 @@ mod growth;
 mod ids;
 mod indices;
 mod late;
+mod links;
 mod numbering;
 mod offset;
 mod packed_spans;
@@ -22,11 +23,12 @@ use ledger::{AppendTime, Position, WallTime};
 use message::Metadata;
 
 pub use self::bygone::Bygone;
-pub use self::chain::{Chain, LedgerStart, Link, Offset};
+pub use self::chain::{Chain, LedgerStart, Offset};
 pub use self::fetched::{Fetched, time_in_feed};
 pub use self::growth::reserve_sparingly;
 pub use self::indices::Indices;
 pub use self::late::Late;
+pub use self::links::Link;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
 pub use self::sequences::{Judgement, PRODUCER_BYTES};
@@ -120,6 +122,7 @@ impl Entries {
     /// Gives back what traffic has left allocated and empty, and thins the timeline.
     pub fn shrink(&mut self, now: WallTime) {
         self.timeline.thin(self.chain.start(), now);
+        self.chain.shrink();
         self.tail.shrink();
     }
 
@@ -128,14 +131,14 @@ impl Entries {
     pub fn stored_before(&self, time: WallTime, now: WallTime) -> Offset {
         let end = self.timeline.stored_before(time);
         let links = self.chain.links();
-        let later = &links[links.partition_point(|link| link.end <= end)..];
+        let later = links.within(links.partition_point(|link| link.end <= end)..links.len());
         // A ledger cannot have been closed before its entries were stored. Then the closer's clock was slow, unless
         // the entries' time is still to come, and it was their owner's that was fast.
         let was_closed_by_slow_clock = |link: &Link| {
             let stored = self.timeline.stored_at(link.end.saturating_sub(1));
             stored.is_some_and(|stored| link.newest < stored && stored <= now)
         };
-        let old = later.iter().take_while(|link| link.newest < time && !was_closed_by_slow_clock(link));
+        let old = later.take_while(|link| link.newest < time && !was_closed_by_slow_clock(link));
         old.last().map_or(end, |link| link.end)
     }
 
@@ -144,7 +147,7 @@ impl Entries {
     pub fn restore_lost_times(&mut self) -> bool {
         let known = self.timeline.end();
         if known < self.checkpoint {
-            for link in self.chain.links() {
+            for link in self.chain.links().iter() {
                 self.timeline.record(link.end.min(self.checkpoint), link.newest, link.newest);
             }
         }

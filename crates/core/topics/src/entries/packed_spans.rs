@@ -1,15 +1,17 @@
-//! The older spans of a [timeline](super::timeline), at about a third of their size.
+//! The older spans of a [timeline](super::timeline), at about a sixth of their size.
 //!
 //! A busy topic has 170 spans after half a year, which would be most of what it takes in memory. Here they lie in blocks.
-//! Each has its last span in full, so that a search can pass over it, and the others as differences from their neighbours.
+//! Each has its last span in full, so that a search can pass over it, and the others as differences from their neighbours,
+//! which are [packed](ledger::packed). Most topics are written at a steady pace, so a span's entries nearly tell its width.
 
 use ledger::WallTime;
+use ledger::packed::{self, Rows};
 use ledger::protocol::put;
 
 use super::offset::Offset;
 
-/// How many spans a block has at most.
-pub(super) const BLOCK_SPANS: usize = if probe::ENABLED { 3 } else { 16 };
+/// A period counts in parts of a millisecond.
+const PERIOD_PARTS: u64 = 1 << 12;
 /// A block is thinned again once it has grown older by its age divided by this.
 const THINNING_DIVISOR: u64 = 8;
 
@@ -26,10 +28,10 @@ pub(super) struct Span {
     pub disorder: u64,
 }
 
-/// From one span to the next: the entries, the earlier one's width, the gap, how far publish times have drifted, and the
-/// earlier one's disorder. All but the first two are small.
-type Step = (u64, u64, i64, i64, u64);
-type Whole = (u64, u64, u64, u64, u64);
+/// A block's last span: its end, its width, its time, how far publish times are ahead of that, and its disorder.
+type Whole = (u64, u64, u64, i64, u64);
+/// That, its age, its entries, the block's period and its steps.
+type Head<'a> = (Whole, u64, u64, u64, &'a [u8]);
 
 #[derive(Debug, Default)]
 pub(super) struct PackedSpans {
@@ -43,7 +45,11 @@ struct Block<'a> {
     last: Span,
     /// How old that was when it was packed.
     age: u64,
-    /// They lead back from the last span.
+    last_entries: u64,
+    /// The mean time from one entry to the next.
+    period: u64,
+    /// They lead back from the last span. Each has a span's entries, by how much it is wider than those foretell, the gap
+    /// after it, how far publish times drift until the next one's end, and its disorder.
     steps: &'a [u8],
 }
 
@@ -52,15 +58,17 @@ impl PackedSpans {
         self.bytes.is_empty()
     }
 
-    /// Adds later spans, which have been thinned `now`.
-    pub fn extend(&mut self, spans: &[Span], now: WallTime) {
+    /// Adds later spans, which have been thinned `now`, in blocks of at most so many.
+    pub fn extend(&mut self, spans: &[Span], block_spans: usize, now: WallTime) {
         let mut steps = Vec::new();
-        for block in spans.chunks(BLOCK_SPANS) {
+        for block in spans.chunks(block_spans) {
             steps.clear();
-            block.windows(2).rev().for_each(|pair| put(&step_between(pair[0], pair[1]), &mut steps));
+            let (period, entries) = add_steps(block, &mut steps);
             let Span { end, stored_from, stored_by, published_max, disorder } = block[block.len() - 1];
-            let last: Whole = (end, stored_by.wrapping_sub(stored_from), stored_by, published_max, disorder);
-            put(&(last, now.0.saturating_sub(stored_by), &steps[..]), &mut self.bytes);
+            let ahead = published_max.wrapping_sub(stored_by) as i64;
+            let last = (end, stored_by.wrapping_sub(stored_from), stored_by, ahead, disorder);
+            let head: Head = (last, now.0.saturating_sub(stored_by), entries, period, &steps);
+            put(&head, &mut self.bytes);
         }
         self.bytes.shrink_to_fit();
     }
@@ -114,13 +122,16 @@ impl PackedSpans {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
             let place = self.bytes.len() - rest.len();
-            let ((end, width, stored_by, published_max, disorder), age, steps) =
-                take::<(Whole, u64, &[u8])>(&mut rest)?;
+            let ((end, width, stored_by, ahead, disorder), age, last_entries, period, steps) =
+                take::<Head>(&mut rest)?;
+            let published_max = stored_by.wrapping_add_signed(ahead);
             let stored_from = stored_by.wrapping_sub(width);
             Some(Block {
                 place,
                 last: Span { end, stored_from, stored_by, published_max, disorder },
                 age,
+                last_entries,
+                period,
                 steps,
             })
         })
@@ -128,30 +139,62 @@ impl PackedSpans {
 }
 
 impl<'a> Block<'a> {
-    fn newest_first(mut self) -> impl Iterator<Item = Span> + 'a {
-        std::iter::successors(Some(self.last), move |later| Some(step_back(*later, take(&mut self.steps)?)))
+    fn newest_first(self) -> impl Iterator<Item = Span> + 'a {
+        let (steps, mut later, mut later_entries) = (Rows::<5>::of(self.steps), self.last, self.last_entries);
+        let step_back = move |row| {
+            let [entries, excess, gap, drift, disorder] = steps.row(row);
+            let stored_by = later.stored_from.wrapping_sub(gap);
+            let elapsed = later.stored_by.wrapping_sub(stored_by);
+            later = Span {
+                end: later.end.wrapping_sub(std::mem::replace(&mut later_entries, entries)),
+                stored_from: stored_by
+                    .wrapping_sub(expected_width(entries, self.period).wrapping_add(excess)),
+                stored_by,
+                published_max: later.published_max.wrapping_sub(elapsed).wrapping_sub(drift),
+                disorder,
+            };
+            later
+        };
+        std::iter::once(self.last).chain(steps.indices().map(step_back))
     }
 }
 
-/// Wrapping makes it exact for any numbers.
-fn step_between(earlier: Span, later: Span) -> Step {
-    let elapsed = later.stored_by.wrapping_sub(earlier.stored_by);
-    let width = earlier.stored_by.wrapping_sub(earlier.stored_from);
-    let gap = later.stored_from.wrapping_sub(earlier.stored_by);
-    let drift = later.published_max.wrapping_sub(earlier.published_max).wrapping_sub(elapsed);
-    (later.end.wrapping_sub(earlier.end), width, gap as i64, drift as i64, earlier.disorder)
+impl Span {
+    fn width(self) -> u64 {
+        self.stored_by.wrapping_sub(self.stored_from)
+    }
 }
 
-fn step_back(later: Span, (entries, width, gap, drift, disorder): Step) -> Span {
-    let stored_by = later.stored_from.wrapping_sub(gap as u64);
-    let elapsed = later.stored_by.wrapping_sub(stored_by);
-    Span {
-        end: later.end.wrapping_sub(entries),
-        stored_from: stored_by.wrapping_sub(width),
-        stored_by,
-        published_max: later.published_max.wrapping_sub(elapsed).wrapping_sub(drift as u64),
-        disorder,
-    }
+/// The milliseconds that a span of so many entries takes, at a block's `period`.
+fn expected_width(entries: u64, period: u64) -> u64 {
+    entries.wrapping_mul(period) / PERIOD_PARTS
+}
+
+/// Adds a block's step back to each span but its last. Returns its period, and the entries of that last one. Wrapping makes
+/// it exact for any numbers.
+fn add_steps(block: &[Span], bytes: &mut Vec<u8>) -> (u64, u64) {
+    let (first, last) = (block[0], block[block.len() - 1]);
+    let elapsed = last.stored_by.wrapping_sub(first.stored_by);
+    let period =
+        elapsed.wrapping_mul(PERIOD_PARTS).checked_div(last.end.wrapping_sub(first.end)).unwrap_or(0);
+    let entries_of = |index: usize| match index.checked_sub(1) {
+        Some(before) => block[index].end.wrapping_sub(block[before].end),
+        // No step leads on from the first, so any number will do that foretells its width.
+        None => first.width().wrapping_mul(PERIOD_PARTS).checked_div(period).unwrap_or(0),
+    };
+    let step = |index: usize| {
+        let (earlier, later, entries) = (block[index], block[index + 1], entries_of(index));
+        let elapsed = later.stored_by.wrapping_sub(earlier.stored_by);
+        [
+            entries,
+            earlier.width().wrapping_sub(expected_width(entries, period)),
+            later.stored_from.wrapping_sub(earlier.stored_by),
+            later.published_max.wrapping_sub(earlier.published_max).wrapping_sub(elapsed),
+            earlier.disorder,
+        ]
+    };
+    packed::pack(&Vec::from_iter((0..block.len() - 1).rev().map(step)), bytes);
+    (period, entries_of(block.len() - 1))
 }
 
 fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use budget::Charge;
+use budget::{Account, Charge};
 use message::Series;
 use probe::Bug;
 use smallvec::SmallVec;
@@ -28,6 +28,8 @@ pub enum Judgement {
     Next(bool),
     /// It has been appended already, at this index.
     Resend(u64),
+    /// It has been appended too, but before the batches whose indices are kept.
+    OldResend,
     Refused(Unplaced),
 }
 
@@ -64,6 +66,8 @@ impl Sequences {
             Judgement::Refused(Unplaced::OldEpoch)
         } else if first == expected {
             Judgement::Next(false)
+        } else if epoch == last.epoch && is_behind(first, count, last) {
+            Judgement::OldResend
         } else if last.index < era {
             Judgement::Refused(Unplaced::UnknownProducer)
         } else {
@@ -95,6 +99,11 @@ impl Sequences {
         }
     }
 
+    /// That through which its namespace pays, if it knows any producers.
+    pub fn account(&self) -> Option<&Account> {
+        self.charge.as_ref().map(Charge::account)
+    }
+
     /// Has its namespace pay for the producers that it knows now.
     pub fn settle(&mut self, new_charge: impl FnOnce() -> Charge) {
         if self.batches.is_empty() {
@@ -116,6 +125,15 @@ impl Sequences {
             batches[end.saturating_sub(BATCHES_KEPT)..end].iter().copied()
         })
     }
+}
+
+/// Whether a batch ends where the `last` one begins, or before. Numbers wrap, but no producer has sent more messages than its
+/// topic has indices.
+fn is_behind(first: u32, count: u32, last: &SavedBatch) -> bool {
+    let distance = last.first.wrapping_sub(first) % NUMBERS;
+    (count..NUMBERS / 2).contains(&distance)
+        && u64::from(distance) <= last.index
+        && !probe::planted(Bug::OldResendIsOutOfOrder)
 }
 
 #[cfg(test)]
@@ -144,6 +162,17 @@ mod tests {
             assert_eq!(sequences.judge(series(epoch, first), 2, 0), Judgement::Refused(why));
         }
         assert_eq!(after(NUMBERS - 2, 3).judge(series(1, 1), 1, 0), Judgement::Next(false));
+    }
+
+    #[test]
+    fn only_a_batch_that_lies_wholly_behind_the_last_is_an_old_resend() {
+        let out_of_order = Judgement::Refused(Unplaced::OutOfOrder);
+        assert_eq!(after(10, 3).judge(series(1, 4), 6, 0), Judgement::OldResend);
+        assert_eq!(after(10, 3).judge(series(1, 4), 7, 0), out_of_order);
+        assert_eq!(after(10, 3).judge(series(2, 4), 6, 0), out_of_order);
+        assert_eq!(after(10, 3).judge(series(1, NUMBERS - 5), 6, 0), Judgement::OldResend);
+        assert_eq!(after(10, 3).judge(series(1, NUMBERS - 100), 6, 0), out_of_order);
+        assert_eq!(after(NUMBERS - 9, 3).judge(series(1, 2), 1, 0), out_of_order);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use ledger::WallTime;
 
 use super::chain::Offset;
 use super::growth::reserve_sparingly;
-use super::packed_spans::{BLOCK_SPANS, PackedSpans, Span};
+use super::packed_spans::{PackedSpans, Span};
 use crate::prefetch::{prefetch, prefetch_end};
 use crate::stored::{SavedSpan, SavedSpans};
 
@@ -24,6 +24,11 @@ const AGE_DIVISOR: u64 = 8;
 /// A publish time that is further ahead of the broker's clock is a mistake, such as a wrong unit. Were it believed,
 /// every later seek by time would go back to that message.
 const AHEAD_MILLIS_MAX: u64 = 30 * 24 * 3600 * 1000;
+
+/// So few spans are not worth packing.
+const FEW_SPANS: usize = if probe::ENABLED { 3 } else { 16 };
+/// How many are packed together. The simulator's topics are young, so it has smaller blocks.
+const BLOCK_SPANS: usize = 32;
 
 /// By how much the time of an entry that is so old may be off.
 fn tolerance_millis(age_millis: u64) -> u64 {
@@ -63,6 +68,12 @@ impl Timeline {
     #[inline]
     pub fn prefetch_newest(&self) {
         prefetch_end(&self.spans);
+    }
+
+    /// Asks for the span before the newest, which a commit reads to find where its changes begin.
+    #[inline]
+    pub fn prefetch_saved(&self) {
+        prefetch(self.spans.as_ptr().wrapping_add(self.spans.len().saturating_sub(2)));
     }
 
     /// Notes that the entries up to `end` are stored by `now`, and the time that their producer gave them.
@@ -129,8 +140,12 @@ impl Timeline {
 
     /// Merges the spans that have grown old enough, and forgets those before `start`.
     pub fn thin(&mut self, start: Offset, now: WallTime) {
+        self.thin_into_blocks(if probe::ENABLED { FEW_SPANS } else { BLOCK_SPANS }, start, now);
+    }
+
+    fn thin_into_blocks(&mut self, block_spans: usize, start: Offset, now: WallTime) {
         let arrived = self.spans.len();
-        if self.older.is_none() && arrived <= 2 * BLOCK_SPANS {
+        if self.older.is_none() && arrived <= 2 * FEW_SPANS {
             thin(&mut self.spans, start, now);
             return self.spans.shrink_to(self.spans.len() + self.spans.len() / 4 + 1);
         }
@@ -139,13 +154,13 @@ impl Timeline {
         spans.append(&mut self.spans);
 
         thin(&mut spans, start, now);
-        let is_few = older.is_empty() && spans.len() <= BLOCK_SPANS;
+        let is_few = older.is_empty() && spans.len() <= FEW_SPANS;
         let saved = spans.partition_point(|span| span.end <= self.saved.end);
         let (packed, newest) = spans.split_at(if is_few { 0 } else { saved.saturating_sub(1) });
-        older.extend(packed, now);
+        older.extend(packed, block_spans, now);
         self.older = Some(older).filter(|older| !older.is_empty());
         self.spans.extend_from_slice(newest);
-        self.spans.shrink_to(arrived.min(BLOCK_SPANS));
+        self.spans.shrink_to(arrived.min(FEW_SPANS));
     }
 
     /// What is new since the last call.
@@ -354,32 +369,39 @@ mod tests {
         assert!(timeline.older.is_some());
     }
 
-    /// Each look of housekeeping finds a few more messages. The long ages are passed in larger steps.
+    /// A vehicle sends 1.5 messages a second, by a timer or at random. The long ages are passed in larger steps.
     #[test]
-    fn a_vehicle_s_half_year_takes_under_half_of_its_spans_size() {
+    fn a_vehicle_s_half_year_takes_under_a_quarter_of_its_spans_size() {
         let mut rng = SmallRng::seed_from_u64(1);
-        for hours in [1, 24, 183 * 24] {
-            let (mut timeline, mut now) = (Timeline::default(), 1_800_000_000_000);
+        for (hours, has_timer) in
+            [1, 24, 183 * 24].into_iter().flat_map(|hours| [(hours, true), (hours, false)])
+        {
+            let (mut timeline, mut now) = (Timeline::default(), 1_800_000_000_000_u64);
             let end = now + hours * 3_600_000;
             while now < end {
                 for _ in 0..7 {
-                    let step = ((end - now.min(end)) / 2_000).max(666);
-                    now += step;
-                    timeline.record(timeline.end() + step / 666, WallTime(now - 666), WallTime(now - 700));
-                    timeline.record(
-                        timeline.end() + 1,
-                        WallTime(now - 500),
-                        WallTime(now - rng.random_range(530..560)),
+                    let entries = (end.saturating_sub(now) / 2_000 / 666).max(1);
+                    let gap = if has_timer { rng.random_range(646..686) } else { rng.random_range(1..1_332) };
+                    let spread = if has_timer { 20 } else { 1_150 * (entries - 1).isqrt() };
+                    let width =
+                        (666 * (entries - 1) + rng.random_range(0..=2 * spread)).saturating_sub(spread);
+                    let from = now + gap;
+                    now = from + if entries > 1 { width } else { 0 };
+                    let published = WallTime(now - rng.random_range(30..90));
+                    timeline.record_between(
+                        timeline.end() + entries,
+                        WallTime(from),
+                        WallTime(now),
+                        published,
                     );
                 }
                 timeline.take_changes();
-                timeline.thin(0, WallTime(now));
+                timeline.thin_into_blocks(BLOCK_SPANS, 0, WallTime(now));
             }
             let (spans, packed) =
                 (timeline.snapshot().len(), timeline.older.as_ref().unwrap().memory_bytes());
-            println!("{hours} hours: {spans} spans, packed in {packed} bytes");
-            // Tests have blocks of three, which take half as much again.
-            assert!(spans < 240 && packed < spans * size_of::<Span>() / 2);
+            println!("{hours} hours, by a timer {has_timer}: {spans} spans, packed in {packed} bytes");
+            assert!(spans < 240 && packed < spans * size_of::<Span>() / 4);
         }
     }
 

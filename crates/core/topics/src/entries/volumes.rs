@@ -11,7 +11,8 @@ use ledger::log::Log;
 use ledger::volume::Part;
 use ledger::{ClosedGeneration, GenerationId, LedgerId};
 
-use super::chain::{Chain, LedgerStart, Link, Offset};
+use super::chain::{Chain, LedgerStart, Offset};
+use super::links::Link;
 use super::page::{Original, Page, Spot};
 
 /// A stored page is kept in pieces of so many ledgers, and only the pieces that are needed.
@@ -20,7 +21,7 @@ const PIECE_PARTS: usize = if probe::ENABLED { 2 } else { 256 };
 impl Chain {
     /// The volume whose page must be read before `spot` is translated, if any must.
     pub fn lacks(&self, spot: Spot) -> Option<GenerationId> {
-        let link = &self.links[self.link_at(spot)?];
+        let link = self.links.at(self.link_at(spot)?);
         (link.is_volume() && self.page_with(spot).is_none()).then_some(link.stored_in)
     }
 
@@ -41,7 +42,7 @@ impl Chain {
         match (self.page_with(spot), spot) {
             (Some(page), _) => page.original_at(spot),
             (None, Spot::Generation(generation)) if probe::planted(probe::Bug::RequestWithoutPage) => {
-                Original { generation, offsets: self.first_of(index)..self.links[index].end }
+                Original { generation, offsets: self.first_of(index)..self.links.at(index).end }
             }
             (None, _) => panic!("{spot:?} is translated without its page, in {self:?}"),
         }
@@ -65,7 +66,7 @@ impl Chain {
 
     /// Notes that its last link, which is a volume's, ends with this part.
     pub(super) fn add_newest_part(&mut self, part: Part) {
-        let last = self.links[self.links.len() - 1];
+        let last = self.links.at(self.links.len() - 1);
         self.pages.reserve_exact(1);
         self.pages.push(Page::new(part.generation..=last.generation, last.end - part.entries, &[part]));
     }
@@ -79,8 +80,8 @@ impl Chain {
         wanted: &BTreeSet<Spot>,
     ) -> bool {
         let Some(index) = self.links.iter().position(|link| link.stored_in == volume) else { return true };
-        let (link, mut start) = (self.links[index], self.first_of(index));
-        let nameless = [Part { generation: link.generation, entries: link.end - start }];
+        let (link, mut start) = (self.links.at(index), self.first_of(index));
+        let nameless = if parts.is_none() { self.parts_without_a_page(index) } else { Vec::new() };
         let parts = parts.unwrap_or(&nameless);
         if parts.iter().map(|part| u128::from(part.entries)).sum::<u128>() != u128::from(link.end - start) {
             return false;
@@ -100,20 +101,34 @@ impl Chain {
         true
     }
 
+    /// What stands for a page that has been given up. The chain's newest ledger keeps its place, since a successor knows that
+    /// from the volume's record, and would take any other [anchor](Self::anchor) for a sign of a missing ledger.
+    fn parts_without_a_page(&self, index: usize) -> Vec<Part> {
+        let (link, start) = (self.links.at(index), self.first_of(index));
+        let Some(newest) = self.anchor().filter(|_| index + 1 == self.links.len()) else {
+            return vec![Part { generation: link.generation, entries: link.end - start }];
+        };
+        let parts = [
+            Part { generation: self.generation_after(index), entries: newest.offset - start },
+            Part { generation: newest.generation, entries: link.end - newest.offset },
+        ];
+        parts.into_iter().filter(|part| part.entries > 0).collect()
+    }
+
     /// Whether it has all of its entries that go into the draft, or has let go of them all.
     pub fn may_fold(&self, draft: &ClosedGeneration, ledger: LedgerId) -> bool {
         let links = self.links_in(draft);
         let entries = self.first_of(links.end) - self.first_of(links.start);
         self.base().generation > draft.last()
-            || entries == draft.ledgers.get(&ledger).map_or(0, |it| it.entries)
+            || entries == draft.ledgers.get(ledger).map_or(0, |it| it.entries)
     }
 
     /// Where it would begin without its first `count` links, or without as many of them as a [merge](Log::merging) allows.
     pub fn base_without(&self, count: usize, log: &impl Log) -> Option<LedgerStart> {
         let draft = log.merging().filter(|_| !probe::planted(probe::Bug::TrimInsideMerge));
         let merged = draft.map(|draft| self.links_in(draft)).unwrap_or_default();
-        let base =
-            self.links[..if merged.contains(&count) { merged.start } else { count }].last()?.next_start();
+        let gone = if merged.contains(&count) { merged.start } else { count };
+        let base = self.links.at(gone.checked_sub(1)?).next_start();
         // The volume's ledger goes only once the base is beyond all that it stands for.
         let beyond =
             draft.filter(|_| !merged.is_empty() && count >= merged.end).map(|draft| draft.last().next());
@@ -123,9 +138,10 @@ impl Chain {
     /// Makes one link of those that the volume replaces. It forgets no id.
     pub fn fold(&mut self, volume: &ClosedGeneration) {
         let indices = self.links_in(volume);
-        let Some(last) = self.links[indices.clone()].last().copied() else { return };
+        let replaced = Vec::from_iter(self.links.within(indices.clone()));
+        let Some(&last) = replaced.last() else { return };
         let mut index = indices.start;
-        for run in self.links[indices.clone()].chunk_by(|one, next| !one.is_volume() && !next.is_volume()) {
+        for run in replaced.chunk_by(|one, next| !one.is_volume() && !next.is_volume()) {
             if !run[0].is_volume() {
                 let is_last = index + run.len() == indices.end;
                 let until = if is_last { volume.last() } else { run[run.len() - 1].generation };
@@ -141,17 +157,16 @@ impl Chain {
         if last.is_volume() && last.generation < volume.last() {
             self.pages.push(Page::new(last.generation.next()..=volume.last(), last.end, &[]));
         }
-        let bytes = self.links[indices.clone()].iter().map(|link| link.bytes).sum();
-        let newest = self.links[indices.clone()].iter().map(|link| link.newest).fold(last.newest, Ord::max);
+        let bytes = replaced.iter().map(|link| link.bytes).sum();
+        let newest = replaced.iter().map(|link| link.newest).fold(last.newest, Ord::max);
         let link = Link { generation: volume.last(), stored_in: volume.id, end: last.end, bytes, newest };
-        self.links.splice(indices, [link]);
-        self.links.shrink_to_fit();
+        self.links.replace(indices, Some(link));
     }
 
     /// Whether it has a page other than that of its last entry, which always stays.
     #[inline]
     pub fn has_spare_pages(&self) -> bool {
-        self.pages.len() > usize::from(self.links.last().is_some_and(Link::is_volume))
+        self.pages.len() > usize::from(self.links.last().is_some_and(|link| link.is_volume()))
     }
 
     /// Forgets each page that has none of these spots and none of these offsets, unless it has only just been read.
@@ -191,12 +206,38 @@ impl Chain {
 
     /// The first generation after the link before the one at `index`.
     pub(super) fn generation_after(&self, index: usize) -> GenerationId {
-        index.checked_sub(1).map_or(self.base().generation, |before| self.links[before].generation.next())
+        index.checked_sub(1).map_or(self.base().generation, |before| self.links.at(before).generation.next())
     }
 
     fn links_in(&self, volume: &ClosedGeneration) -> Range<usize> {
         let (first, last) = volume.stands_for().into_inner();
         self.links.partition_point(|link| link.generation < first)
             ..self.links.partition_point(|link| link.generation <= last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Extent, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_page_that_is_given_up_leaves_the_anchor_that_a_successor_expects() {
+        let [newest, last, volume] = [21, 25, 30].map(|number| GenerationId::new(0, number));
+        for entries in [4, 37] {
+            let loaded = || {
+                let mut chain = Chain::default();
+                chain.extend(last, Extent { entries: 37, bytes: 37 }, WallTime(0));
+                chain.links.last_mut().unwrap().stored_in = volume;
+                chain.add_newest_part(Part { generation: newest, entries });
+                chain
+            };
+            let mut chain = loaded();
+            assert!(chain.add_page(volume, None, &[Spot::Offset(0)].into()));
+            assert_eq!(chain.lacks(Spot::Offset(0)), None);
+            assert_eq!(chain.anchor(), Some(LedgerStart { generation: newest, offset: 37 - entries }));
+            assert!(loaded().agrees_with(chain.anchor().unwrap()));
+        }
     }
 }

@@ -10,6 +10,7 @@ use message::{Body, Metadata};
 
 use super::chain::Offset;
 use crate::prefetch::{prefetch_back, rewind_if_empty};
+use crate::settings::{SWEEPS_SPARED_FOR_STALLED, SWEEPS_SPARED_MAX};
 
 /// What dispatch needs of an entry's metadata, so that it is parsed once.
 #[derive(Clone, Copy, Debug)]
@@ -98,9 +99,16 @@ pub fn metadata_of(body: &Body) -> Metadata<'_> {
 #[derive(Debug, Default)]
 pub struct Window {
     start: Offset,
+    /// The entry at `start`, if it came to an empty window. Most are delivered at once, and so need no further memory.
+    head: Option<CachedEntry>,
+    /// Those that follow.
     entries: VecDeque<CachedEntry>,
     /// Where the window ended at the last sweep.
     swept: Offset,
+    /// How many sweeps in a row may spare it, by what its topic has delivered since the last one.
+    spared_max: u8,
+    /// How many have.
+    spared: u8,
 }
 
 impl Window {
@@ -109,16 +117,21 @@ impl Window {
     }
 
     pub fn get(&self, offset: Offset) -> Option<&CachedEntry> {
-        self.entries.get(usize::try_from(offset.checked_sub(self.start)?).ok()?)
+        match (usize::try_from(offset.checked_sub(self.start)?).ok()?, &self.head) {
+            (0, Some(head)) => Some(head),
+            (index, head) => self.entries.get(index - usize::from(head.is_some())),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.head.is_none() && self.entries.is_empty()
     }
 
     #[inline]
     pub fn prefetch_newest(&self) {
-        prefetch_back(&self.entries);
+        if self.entries.capacity() > 0 {
+            prefetch_back(&self.entries);
+        }
     }
 
     /// Adds an entry. If it does not follow the last one, the window starts afresh.
@@ -129,12 +142,16 @@ impl Window {
             self.swept = offset;
         }
         *total += entry.size();
-        self.entries.push_back(entry);
+        if self.is_empty() {
+            self.head = Some(entry);
+        } else {
+            self.entries.push_back(entry);
+        }
     }
 
     pub fn drop_before(&mut self, offset: Offset, total: &mut usize) {
         while self.start < offset
-            && let Some(entry) = self.entries.pop_front()
+            && let Some(entry) = self.head.take().or_else(|| self.entries.pop_front())
         {
             *total -= entry.size();
             self.start += 1;
@@ -154,9 +171,29 @@ impl Window {
         self.swept = self.end();
     }
 
+    /// Notes that its topic's consumers take entries, though not all that it has. It began at `first_before` until they did.
+    #[inline]
+    pub fn note_progress(&mut self, first_before: Option<Offset>) {
+        let Some(first) = self.first() else { return };
+        let has_slowest_moved = first_before.is_some_and(|before| before < first);
+        let earned = if has_slowest_moved { SWEEPS_SPARED_MAX } else { SWEEPS_SPARED_FOR_STALLED };
+        self.spared_max = self.spared_max.max(earned);
+    }
+
+    /// Sweeps a tail cache. While the lane `has_room`, consumers that are only slow keep their entries for longer. They
+    /// would otherwise read from storage, which slows them further.
+    pub fn sweep_tail(&mut self, has_room: bool, total: &mut usize) {
+        if self.spared < std::mem::take(&mut self.spared_max) && has_room {
+            self.spared += 1;
+        } else {
+            self.spared = 0;
+            self.sweep(true, total);
+        }
+    }
+
     /// What this window has added to its `total`, counted afresh.
     pub fn recount_bytes(&self) -> usize {
-        self.entries.iter().map(CachedEntry::size).sum()
+        self.head.iter().chain(&self.entries).map(CachedEntry::size).sum()
     }
 
     /// Gives back the room of a read that has mostly been dispatched, which the read budget no longer counts.
@@ -175,6 +212,6 @@ impl Window {
     }
 
     pub fn end(&self) -> Offset {
-        self.start + self.entries.len() as u64
+        self.start + u64::from(self.head.is_some()) + self.entries.len() as u64
     }
 }

@@ -3,6 +3,10 @@
 //! A topic that had versions of its own before the feed keeps their numbers, and numbers the feed's on from there. So
 //! this never changes, and is empty for a later topic. Only the catalogue can tell which kind a topic is, so a source takes
 //! no message that names a version until the catalogue has been asked.
+//!
+//! The catalogue also answers with an empty list while the feed is not listed. So only a question that was asked after the
+//! feed's partition was made shows that a topic needs no numbers. And numbers count only once they are saved, or a takeover
+//! could recover a message without them.
 
 use crate::stored::{FeedRecord, Record};
 
@@ -20,6 +24,8 @@ enum State {
     Unknown,
     /// A message has needed it, so the next producer's attach asks for it.
     Wanted,
+    /// The state ledger has yet to confirm the numbers.
+    Saving,
     Known,
 }
 
@@ -31,21 +37,37 @@ impl Translation {
         }
     }
 
-    /// Takes the catalogue's answer, which says nothing if it is empty and there is no feed yet. Returns whether to save it.
+    /// Takes the catalogue's answer, which says nothing if it is empty and there is no feed yet. Returns whether to save it,
+    /// and then to call [`Self::on_saved`].
     pub fn learn(&mut self, numbers: &[u32], is_source: bool) -> bool {
         let is_news = !numbers.is_empty() && *self.numbers != *numbers;
         if is_news {
-            *self = Self::new(numbers);
+            let is_hasty = probe::planted(probe::Bug::FeedUsesUnsavedNumbers);
+            *self =
+                Self { numbers: numbers.into(), state: if is_hasty { State::Known } else { State::Saving } };
         } else if self.numbers.is_empty() {
             self.state = if is_source { State::Known } else { State::Unknown };
         }
         is_news
     }
 
+    pub fn on_saved(&mut self) {
+        if self.state == State::Saving {
+            self.state = State::Known;
+        }
+    }
+
+    /// The topic's feed is gone. That it needed no numbers says nothing of the next.
+    pub fn on_feed_deleted(&mut self) {
+        if self.numbers.is_empty() {
+            self.state = State::Unknown;
+        }
+    }
+
     /// Whether it is known. If not, it is wanted from now on.
     #[inline]
     pub fn require(&mut self) -> bool {
-        if self.state != State::Known {
+        if self.state == State::Unknown {
             self.state = State::Wanted;
         }
         self.state == State::Known

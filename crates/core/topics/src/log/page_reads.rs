@@ -11,7 +11,8 @@ use crate::api::{Address, Handle, Request};
 use crate::entries::Spot;
 
 /// How many of one volume's pages a shard reads at once. A volume that is out of reach holds up no other.
-const READS_PER_VOLUME: usize = 4;
+/// After a takeover, every returning producer may need one.
+const READS_PER_VOLUME: usize = 32;
 
 /// The pages of one volume that are wanted, each with what it is wanted for.
 #[derive(Debug, Default)]

@@ -35,6 +35,8 @@ pub enum Action {
     Index(Indexing),
     /// The creation of a feed's partition is confirmed. An operator may wait for it to have its sources.
     BeginFeed(LedgerId, Option<RequestId>),
+    /// The state ledger has confirmed the numbers that this topic's feed has for its schemas.
+    TranslationSaved(LedgerId),
     /// The state ledger has confirmed this topic's shelf.
     ShelfAdded(LedgerId),
     /// Adds a block of this topic's next table to its shelf.
@@ -134,7 +136,7 @@ impl Action {
     }
 
     #[inline]
-    fn is_for_publish(&self) -> bool {
+    pub fn is_for_publish(&self) -> bool {
         matches!(self, Self::Publish(_) | Self::Index(_))
     }
 
@@ -165,6 +167,7 @@ impl Action {
             Self::Publish(_)
             | Self::Index(_)
             | Self::BeginFeed(..)
+            | Self::TranslationSaved(_)
             | Self::Shelved { .. }
             | Self::ShelfAdded(_)
             | Self::AwaitCommit(_)

@@ -160,6 +160,10 @@ impl Reads {
         &self.pages[&volume].wanted[&ledger]
     }
 
+    pub fn awaits_page(&self, ledger: LedgerId) -> bool {
+        self.pages.values().any(|reads| reads.wanted.contains_key(&ledger))
+    }
+
     pub fn volumes_awaited_by(&self, ledger: LedgerId) -> Vec<GenerationId> {
         self.pages
             .iter()

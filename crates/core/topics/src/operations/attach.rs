@@ -114,14 +114,22 @@ fn demand_of(shard: &Shard, attach: &Attach, shared: &Shared) -> Demand {
     if may_return { Demand::Claimed } else { Demand::New }
 }
 
-/// Tries again the attaches that wait for rivals.
-pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+/// Tries again the chosen ones of the attaches that wait for rivals or pages.
+pub fn retry_standbys(
+    shard: &mut Shard,
+    is_chosen: impl Fn(Wait) -> bool,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     let mut passed_over = Vec::new();
-    for standby in cx.waitlist.take_standbys(|_| true) {
+    for standby in cx.waitlist.take_standbys(|it| is_chosen(it.wait)) {
         if cx.shared.hang_up.contains(&standby.attach.address.client) {
             continue;
         }
-        if cx.shared.budgets.has_steps_for(&standby.attach.topic, cx.now.time) {
+        if pages::stands_by_still(shard, &standby, cx.now.time) {
+            renew_name(shard, &standby.attach, cx.shared);
+            let wait = standby.wait;
+            cx.waitlist.push(standby, wait);
+        } else if cx.shared.budgets.has_steps_for(&standby.attach.topic, cx.now.time) {
             renew_name(shard, &standby.attach, cx.shared);
             try_attach(shard, standby, cx);
         } else {
@@ -138,8 +146,8 @@ pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>
 /// Attaches it, refuses it or makes it wait.
 fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {
     count_steps(shard, &waiting.attach, cx);
-    if pages::must_stand_by(shard, &waiting, cx) {
-        return cx.waitlist.push(waiting, Wait::Page);
+    if let Some(ledger) = pages::must_stand_by(shard, &waiting, cx) {
+        return cx.waitlist.push(waiting, Wait::Page(ledger));
     }
     pages::turn_away(shard, waiting.attach.address, cx);
     let Err(obstacle) = accept(shard, &mut waiting, cx) else {
@@ -158,10 +166,10 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
             return cx.waitlist.push(waiting, Wait::Rival);
         }
         Obstacle::Rivals(rivals, refusal) => {
-            (blocked_attach::is_any_alive(shard, &rivals, &waiting, cx), refusal)
+            (blocked_attach::is_any_alive(shard, &rivals, &mut waiting, cx), refusal)
         }
         Obstacle::Crowd(rivals, refusal) => {
-            (blocked_attach::are_all_alive(shard, &rivals, &waiting, cx), refusal)
+            (blocked_attach::are_all_alive(shard, &rivals, &mut waiting, cx), refusal)
         }
     };
     if is_blocked && !blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx) {
@@ -180,9 +188,7 @@ fn accept(
     match &waiting.attach.role {
         Role::Producer(options) => {
             let (ledger, producer) = attach_producer::admit_producer(shard, &waiting.attach, options, cx)?;
-            if let Some(versions) = waiting.translation.take() {
-                feed_life::translate(shard, ledger, versions, cx.now);
-            }
+            feed_life::translate_for(shard, ledger, waiting, cx.now);
             let handle = enrol(shard, waiting, ledger, Party::Producer(producer), cx);
             let Attach { address, request_id, schema_version, .. } = waiting.attach;
             shard.writer.when_durable(Action::ProducerAttached {

@@ -282,7 +282,8 @@ pub fn welcome_producer(
         topic.producers.names.edit_quirks(producer.name, |quirks| quirks.doubt_pongs());
     }
     let (rule, names) = (topic.producers.rule(), &mut topic.producers.names);
-    let mut last_sequence = names.welcome(producer.name, client.habits(), producer.reconnections, rule);
+    let mut last_sequence =
+        names.welcome(producer.name, client.client_quirks(), producer.reconnections, rule);
     let recounts = client.counting() == Counting::Recounting;
     if recounts && producer.is_returning {
         last_sequence = names.last_for_return(producer.name, last_sequence, rule);

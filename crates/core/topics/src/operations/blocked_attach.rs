@@ -14,7 +14,7 @@ use crate::api::{Access, Address, Attach, ClientId, Event, Events, Refusal, Refu
 use crate::log::Action;
 use crate::quirks::{Presence, RETURN_WHEN_ASKED};
 use crate::shard::Shard;
-use crate::shared::{Context, Party, Wait, WaitingAttach};
+use crate::shared::{Context, Party, WaitingAttach};
 
 /// A producer that takes a topic by force also ends the wait of those that were queued for it.
 pub fn fence_queued(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
@@ -23,7 +23,7 @@ pub fn fence_queued(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl L
         matches!(&attach.role, Role::Producer(options) if options.access == Access::WaitForExclusive)
             && attach.topic == *name
     };
-    for queued in cx.waitlist.take_standbys(is_queued) {
+    for queued in cx.waitlist.take_standbys(|it| is_queued(&it.attach)) {
         refuse_attach(
             shard,
             queued,
@@ -51,14 +51,15 @@ pub fn refuse_attach(
 pub fn is_any_alive(
     shard: &mut Shard,
     rivals: &[ClientId],
-    waiting: &WaitingAttach,
+    waiting: &mut WaitingAttach,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     let patience = Duration::from_millis(cx.shared.tuning.probe_millis);
+    let since = *waiting.probes_answered.get_or_insert(cx.shared.connections.probes_answered());
     for &rival in rivals {
         match cx.shared.connections.probed_at(rival) {
             _ if rival == waiting.attach.address.client => return true,
-            None if waiting.wait == Wait::Rival => return true,
+            None if cx.shared.connections.has_answered_since(rival, since) => return true,
             None => cx.shared.connections.probe(rival, cx.now.time, cx.events),
             Some(sent) if cx.now.time >= sent + patience => {
                 probe::reached("attach: a silent rival is dropped");
@@ -74,7 +75,7 @@ pub fn is_any_alive(
 pub fn are_all_alive(
     shard: &mut Shard,
     rivals: &[ClientId],
-    waiting: &WaitingAttach,
+    waiting: &mut WaitingAttach,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     rivals.iter().filter(|&&rival| is_any_alive(shard, &[rival], waiting, cx)).count() == rivals.len()

@@ -22,7 +22,7 @@ const ROWS_SPARE: usize = 32;
 /// A shard keeps this many namespaces apart, and as many names of subscriptions.
 const NAMES_MAX: usize = 500;
 
-/// The producers of a topic with up to so many names are found among those.
+/// The producers of a topic with up to so many names, or whose names are mostly in use, are found among those.
 const NAMES_WALKED_MAX: usize = 16;
 
 /// One look's census.
@@ -55,7 +55,7 @@ impl Count {
 
     /// Samples a live topic's rates, and counts it.
     pub fn visit(&mut self, topic: &mut Topic, now: WallTime, shared: &Shared) {
-        if topic.producers.names.len() > NAMES_WALKED_MAX {
+        if topic.producers.names.len() > NAMES_WALKED_MAX.max(2 * topic.producers.count()) {
             self.crowded.insert(topic.ledger);
         } else if topic.producers.count() > 0 {
             let attached: SmallVec<[_; 4]> = topic.producers.names.attached_ids().collect();

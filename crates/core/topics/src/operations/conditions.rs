@@ -68,6 +68,11 @@ pub fn pass(shard: &mut Shard, topic: &TopicName, condition: Condition, verb: &V
     true
 }
 
+/// Whether a topic that the shard lacked at this mark may still be made on the catalogue's word.
+pub fn may_create(shard: &Shard, mark: Mark, log: &impl Log) -> bool {
+    mark.generation == log.open_generation() && shard.changes.absent_at <= mark.changes
+}
+
 /// The subscription that a verb moves, changes or deletes.
 pub fn subscription_of(verb: &Verb) -> Option<&str> {
     if let Verb::Unsubscribe { name, .. }
@@ -75,6 +80,7 @@ pub fn subscription_of(verb: &Verb) -> Option<&str> {
     | Verb::SeekTime { name, .. }
     | Verb::Expire { name, .. }
     | Verb::Skip { name, .. }
+    | Verb::SkipBefore { name, .. }
     | Verb::SetProperties { name, .. } = verb.bare()
     {
         return Some(name);

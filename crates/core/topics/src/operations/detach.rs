@@ -100,7 +100,7 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
         && let names = &mut shard.table[ledger].producers.names
         && !names.get(producer.name).is_some_and(|name| name.has_stragglers())
     {
-        names.note_close(producer.name, cx.shared.connections.client(address.client).habits());
+        names.note_close(producer.name, cx.shared.connections.client(address.client).client_quirks());
         is_final = !producer.must_resume;
     }
     if let Some(handle) = shard.roster.get(address)
@@ -143,7 +143,7 @@ fn leaves_nothing_to_save(shard: &mut Shard, address: Address, shared: &Shared) 
 
 /// Detaches the producers and consumers of a connection that has closed.
 pub fn client_closed(shard: &mut Shard, client: ClientId, cx: &mut Context<impl Log, impl Events>) {
-    for standby in cx.waitlist.take_standbys(|attach| attach.address.client == client) {
+    for standby in cx.waitlist.take_standbys(|it| it.attach.address.client == client) {
         cx.shared.attachments.vacate(standby.attach.address);
     }
     let attachments: Vec<_> = shard.roster.of(client).collect();

@@ -54,8 +54,8 @@ impl<'a> DeviceStore<'a> {
     }
 
     /// Where the protocol may note its producer for this topic. That is not saved, and may be out of date.
-    pub fn inlet_hint(&mut self) -> &mut Option<Attachment> {
-        &mut self.devices_mut().inlet_hint
+    pub fn publisher_hint(&mut self) -> &mut Option<Attachment> {
+        &mut self.devices_mut().publisher_hint
     }
 
     /// A session of which this is the home.
@@ -211,15 +211,7 @@ impl<'a> DeviceStore<'a> {
 
     /// Makes a change, which the next commit saves.
     pub fn change(&mut self, record: DeviceRecord) {
-        let session = if let DeviceRecord::Session(name, _)
-        | DeviceRecord::Warrant(name, _)
-        | DeviceRecord::DueWill(name, _)
-        | DeviceRecord::Filters(name, ..) = &record
-        {
-            Some(name.clone())
-        } else {
-            None
-        };
+        let session = record.session().cloned();
         let record = Record::Devices(record);
         self.shard.writer.record(self.ledger, &record, self.now);
         let Record::Devices(record) = record else { unreachable!("it has just been wrapped") };

@@ -17,10 +17,19 @@ use crate::topic::{Intake, Topic};
 
 /// A topic gets this many steps even when its namespace has had its share, so that its neighbours cannot starve it.
 const STEPS_MIN: usize = 64;
+/// If more topics have been woken together, the first have left the core's cache by the time that they are served.
+const TOPICS_CACHED: usize = 48;
 
 /// Serves every topic that is awake. A search that finishes wakes its topic again.
 pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-    while let Some(ledger) = shard.agenda.next_awake() {
+    let has_left_cache = shard.agenda.awake().len() > TOPICS_CACHED;
+    let mut prefetched = 0;
+    while shard.agenda.is_any_awake() {
+        if has_left_cache && prefetched == 0 {
+            prefetched = shard.table.prefetch_deliveries(shard.agenda.awake());
+        }
+        prefetched = prefetched.saturating_sub(1);
+        let Some(ledger) = shard.agenda.next_awake() else { break };
         quiet_eviction::finish_if_due(shard, ledger, cx);
         serve_topic(shard, ledger, cx);
     }
@@ -103,9 +112,13 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     }
 
     let cached = &mut cx.shared.stats.tail_cache_bytes;
+    let first_cached = topic.entries.tail.first();
     topic.entries.trim_tail(oldest_wanted, cached, cx.shared.tuning.tail_cache_bytes);
     if topic.has_cached_entries() {
         shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);
+        if deliveries > 0 {
+            topic.entries.tail.note_progress(first_cached);
+        }
     }
     if let Some((table, deletions)) = new_table {
         super::compaction::put_in_force(shard, ledger, table, deletions, cx);
@@ -150,7 +163,8 @@ pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     let stats = &mut cx.shared.stats;
     for ledger in shard.agenda.take_sweep() {
         let topic = &mut shard.table[ledger];
-        topic.entries.tail.sweep(true, &mut stats.tail_cache_bytes);
+        let has_room = stats.tail_cache_bytes <= cx.shared.tuning.tail_cache_bytes / 2;
+        topic.entries.tail.sweep_tail(has_room, &mut stats.tail_cache_bytes);
         for fetcher in topic.fetchers_mut() {
             fetcher.sweep(budget_is_tight, &mut stats.read_bytes);
         }

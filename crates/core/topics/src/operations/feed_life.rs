@@ -9,7 +9,7 @@ use crate::api::{Events, Refusal, RefusalKind};
 use crate::feed::Source;
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, WaitingAttach};
 use crate::stored::{FeedRecord, Record};
 use crate::topic::released;
 
@@ -84,6 +84,7 @@ fn take_in(shard: &mut Shard, feed: LedgerId, ledger: LedgerId, now: Now) {
 pub fn on_deleted(shard: &mut Shard, deleted: LedgerId, now: Now) {
     for ledger in shard.table.sources_of(deleted) {
         shard.table[ledger].source = None;
+        shard.table[ledger].translation.on_feed_deleted();
         shard.writer.record(ledger, &Record::Feed(FeedRecord::NoSource), now);
     }
 }
@@ -93,6 +94,16 @@ pub fn translate(shard: &mut Shard, ledger: LedgerId, versions: Vec<u32>, now: N
     let topic = &mut shard.table[ledger];
     if topic.translation.learn(&versions, topic.source.is_some()) {
         shard.writer.record(ledger, &Record::Feed(FeedRecord::Translation(versions)), now);
+        shard.writer.when_durable(Action::TranslationSaved(ledger));
+    }
+}
+
+/// Passes on what the catalogue has said of those numbers to a producer's attach, unless a feed has outdated that.
+pub fn translate_for(shard: &mut Shard, ledger: LedgerId, waiting: &mut WaitingAttach, now: Now) {
+    let is_current = waiting.feeds_made_before == shard.table.feeds_made()
+        || probe::planted(probe::Bug::FeedTrustsEarlierAdmission);
+    if let Some(versions) = waiting.translation.take().filter(|versions| is_current || !versions.is_empty()) {
+        translate(shard, ledger, versions, now);
     }
 }
 

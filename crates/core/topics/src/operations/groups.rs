@@ -11,7 +11,7 @@ use ledger::{GenerationId, LedgerId, Now};
 use probe::Bug;
 use smol_str::SmolStr;
 
-use super::{create, indices};
+use super::{conditions, create, indices};
 use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Serial};
 use crate::api::transactions::Letter;
 use crate::api::{Address, Event, Events};
@@ -88,20 +88,30 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     if shard.is_swamped() {
         return;
     }
+    // The mark fails if a deletion has come since, which the catalogue may not have known of.
+    if let Hold::Later(mark) = follow.hold
+        && conditions::may_create(shard, mark, cx.log)
+        && create::topic_for(shard, &follow.topic, cx).is_err()
+    {
+        return answer(shard, &follow, Followed::Refused);
+    }
     let ledger = shard.table.find(&follow.topic);
     let ordinal = ledger.map(|ledger| shard.table[ledger].ordinal);
-    // A salvage may give a topic another ordinal, but then also counts it anew, in another era. A rebuild begins an era too,
-    // and does neither.
-    let indices = ledger.and_then(|ledger| shard.table[ledger].entries.indices.as_deref());
+    // Only a salvage can lose a topic's ordinal or its name. Then the offset is kept, since it lies before all that the
+    // topic has now, and most consumers would skip to the end without it.
+    let may_be_salvaged = |index| match probe::planted(Bug::AnyEraKeepsOffset) {
+        true => Indices::era_with(index) < Indices::era_in(cx.log.open_generation()),
+        false => Indices::era_with(index) < shard.table.salvaged_in(),
+    };
     if let (Some(meant), Hold::Exactly(index)) = (follow.ordinal, follow.hold)
         && ordinal != Some(meant)
-        && (Indices::is_of_era(index, cx.log.open_generation())
-            || indices.is_some_and(|it| it.began_by(index)))
+        && !may_be_salvaged(index)
     {
         return answer(shard, &follow, Followed::Gone);
     }
     let (Some(ledger), Some(ordinal)) = (ledger, ordinal) else {
-        return answer(shard, &follow, Followed::NoTopic);
+        let mark = conditions::mark(shard, &follow.topic, cx.log);
+        return answer(shard, &follow, Followed::NoTopic(mark));
     };
     let name = format!("{SUBSCRIPTION_PREFIX}{}", follow.group);
     let topic = &shard.table[ledger];
@@ -118,6 +128,7 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
         last.is_some_and(|(_, serial)| serial > follow.serial) && !probe::planted(Bug::LateFollowCounts);
     let index = match (follow.hold, last) {
         (Hold::Exactly(_) | Hold::Nothing, _) if is_overtaken => None,
+        (Hold::Later(_), _) => None,
         (Hold::Nothing, _) => {
             key.into_iter().for_each(|key| create::remove_subscription(shard, key, cx));
             None

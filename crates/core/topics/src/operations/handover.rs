@@ -97,7 +97,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 None => {}
             }
             // Without the next owner's address a client backs off first, which adds to the quiet.
-            let hint = next_address.filter(|_| subscription.durable && !subscription.consumers.need_quiet());
+            let is_at_rest =
+                !subscription.consumers.need_quiet() || (shard.is_moving && subscription.has_all_sorted());
+            let hint = next_address.filter(|_| subscription.durable && is_at_rest);
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
                 if !shared.relayed_requests.withhold_eviction(consumer.address) {
                     let hint = hint.filter(|_| !consumer.quirks.must_look_up());
@@ -170,6 +172,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::SeekDigests(..)
         | Action::Reserved(..)
         | Action::BeginFeed(_, None)
+        | Action::TranslationSaved(_)
         | Action::ShelfAdded(_)
         | Action::Shelved { .. }
         | Action::Deleted(_)

@@ -14,6 +14,7 @@ use super::census::Count;
 use super::{create, devices, merges, pages, readers, retention, watches};
 use crate::api::Events;
 use crate::deduplication::Elapsed;
+use crate::deduplication::Memory;
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -188,7 +189,9 @@ impl Housekeeper {
         topic.entries.shrink(cx.now.wall);
         topic.tidy_withheld();
         if let Some(indices) = &mut topic.entries.indices {
-            indices.age(look.between.since_start, cx.shared.tuning.assured_memory());
+            // Kafka's producers go in steps, so room must be left for one more.
+            let memory = Memory::of(indices.account(), &cx.shared.tuning).of_leftovers;
+            indices.age(look.between.since_start, memory);
             indices.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()).charge(0));
         }
         look.paged.extend(topic.entries.chain.has_spare_pages().then_some(ledger));
@@ -234,6 +237,8 @@ impl Housekeeper {
             retention::limit_backlog(shard, ledger, policy, cx);
             look.expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
             look.overdue_bytes += overdue(&shard.table[ledger], policy, cx.log, open_for, cx.now.wall);
+        } else if retention::has_deleted_records(&shard.table[ledger]) {
+            look.expired_bytes += retention::apply_retention(shard, ledger, Default::default(), cx);
         }
         look.count.visit(&mut shard.table[ledger], cx.now.wall, cx.shared);
     }
@@ -312,8 +317,7 @@ fn free_ledgers(
         return;
     }
     let (closed, open) = (cx.log.closed(), cx.log.open_generation());
-    let state_from =
-        closed.iter().find(|it| it.ledgers.contains_key(&LedgerId::STATE)).map_or(open, |it| it.id);
+    let state_from = closed.iter().find(|it| it.ledgers.contains(LedgerId::STATE)).map_or(open, |it| it.id);
     let (mut unnamed, mut held, mut held_by_open) = (BTreeSet::new(), Vec::new(), 0);
     for (ledger, named_until) in emptied {
         if named_until < state_from {
@@ -325,7 +329,7 @@ fn free_ledgers(
     }
     if !unnamed.is_empty() {
         // A trim reaches the metadata store some time after it has emptied the chain.
-        closed.iter().flat_map(|it| it.ledgers.keys()).for_each(|ledger| _ = unnamed.remove(ledger));
+        closed.iter().flat_map(|it| it.ledgers.ids()).for_each(|ledger| _ = unnamed.remove(&ledger));
         unnamed.into_iter().for_each(|ledger| shard.table.free(ledger));
     }
     if held.len() <= HELD_LEDGERS_MAX {

@@ -79,8 +79,8 @@ pub fn locate(
     };
     let (wanted, from) = match target {
         Target::First | Target::Time(_) => (0, chain.start()),
-        Target::End => (0, chain.readable_end()),
-        Target::Index(index) => (index, chain.start()),
+        Target::End | Target::NewFirst(None) => (0, chain.readable_end()),
+        Target::Index(index) | Target::NewFirst(Some(index)) => (index, chain.start()),
     };
     let locator = Locator::new(wanted, scale, from..chain.stored_end(), end);
     let time = if let Target::Time(time) = target { Some(time) } else { None };
@@ -90,12 +90,12 @@ pub fn locate(
         let refusal = RefusalKind::TryAgain.because("an operator is moving this reader");
         return cx.events.emit(address, Event::Refused(request_id, refusal));
     }
-    subscription.seek.begin(Search::for_index(
-        locator,
-        time,
-        &topic.entries,
-        Seeker::Reader(address, request_id),
-    ));
+    subscription.goes_by_index = true;
+    let seeker = match target {
+        Target::NewFirst(_) if wanted <= end => Seeker::Deleter(address, request_id),
+        _ => Seeker::Reader(address, request_id),
+    };
+    subscription.seek.begin(Search::for_index(locator, time, &topic.entries, seeker));
     shard.agenda.wake(ledger);
 }
 

@@ -15,8 +15,7 @@ use crate::stored::{FeedRecord, Record};
 /// A feed that overlaps a listed one was deleted in that history, and is deleted again. It stays for good if the whole cluster's
 /// numbering has skipped, since the catalogue may then be the one that is behind.
 pub fn restore(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-    let with_state =
-        cx.log.closed().iter().rfind(|generation| generation.ledgers.contains_key(&LedgerId::STATE));
+    let with_state = cx.log.closed().iter().rfind(|generation| generation.ledgers.contains(LedgerId::STATE));
     let skips = with_state.map_or(0, |generation| generation.last().skips());
     if skips == cx.log.open_generation().skips() {
         return;

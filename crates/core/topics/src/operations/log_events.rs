@@ -37,6 +37,7 @@ pub fn on_confirmed(
                 }
             }
             Action::BeginFeed(ledger, asker) => feed_life::begin(shard, ledger, asker, cx.now),
+            Action::TranslationSaved(ledger) => shard.table[ledger].translation.on_saved(),
             Action::Resent(resend) => {
                 shard.table[resend.ledger].producers.names.release_receipt(resend.name);
                 publish::answer(shard, &resend, cx)

@@ -13,10 +13,9 @@ use crate::stored::Record;
 /// durable, and cannot know. Nor can a shard that is not ready.
 pub fn check_draft(shard: &mut Shard, is_ready: bool, log: &mut impl Log) {
     let Some(draft) = log.merging() else { return };
-    let mut ledgers = draft.ledgers.keys().filter(|ledger| ledger.is_topic());
     let may_fold =
-        |&ledger| shard.table.get_mut(ledger).is_some_and(|it| it.entries.chain.may_fold(draft, ledger));
-    if !(is_ready && ledgers.all(may_fold)) {
+        |ledger| shard.table.get_mut(ledger).is_some_and(|it| it.entries.chain.may_fold(draft, ledger));
+    if !(is_ready && draft.ledgers.ids().filter(|ledger| ledger.is_topic()).all(may_fold)) {
         probe::reached("merge: the topics call it off");
         log.call_off_merge();
     }

@@ -210,6 +210,19 @@ fn apply_verb(
             let end = shard.table[key.ledger].entries.stored_before(before, cx.now.wall);
             skip::to(shard, key, end.min(asked_end), cx);
         }
+        Verb::SkipBefore { name, place } => {
+            let key = idle_key_of(shard, ledger?, &name)?;
+            let (subscription, chain) = shard.table.subscription(key);
+            // A view's IDs may be those of its table, which lie before the log.
+            let end = place_of(place, chain)?.min(chain.offset_for(subscription.view().is_some(), place));
+            let end = end.min(chain.readable_end()).min(asked_end);
+            skip::to(shard, key, end, cx);
+        }
+        Verb::WeighFrom(place) => {
+            let Topic { entries, sizes, .. } = &shard.table[ledger?];
+            let offsets = place_of(place, &entries.chain)?.max(entries.chain.start())..sizes.end();
+            return Ok(Some(Outcome::Bytes(sizes.unacked_in(&Default::default(), &offsets).bytes)));
+        }
         Verb::ExpireAll { before } => expire_all(shard, ledger?, before, asked_end, cx)?,
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
@@ -426,7 +439,7 @@ fn empty(
 pub fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     // Let in later, these would create the topic again without the catalogue's knowing.
     let name = &shard.table[ledger].name;
-    for standby in cx.waitlist.take_standbys(|attach| attach.topic == *name) {
+    for standby in cx.waitlist.take_standbys(|it| it.attach.topic == *name) {
         cx.shared.attachments.vacate(standby.attach.address);
         standby.refuse(Refusal::overtaken(), cx.events);
     }

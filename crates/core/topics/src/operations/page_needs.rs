@@ -54,6 +54,8 @@ pub fn of_verb(topic: &Topic, verb: &Verb, log: &impl Log) -> Spots {
         }
         Verb::SeekTime { .. } | Verb::Relay { request: Relayed::SeekTime(_), .. } => starts(topic),
         Verb::PeekId(id)
+        | Verb::SkipBefore { place: id, .. }
+        | Verb::WeighFrom(id)
         | Verb::Subscribe { start: id, .. }
         | Verb::Relay { request: Relayed::Queued(id), .. } => of_ids(chain, [*id]),
         Verb::PeekFrom { place, .. } if !chain.knows(*place) => of_ids(chain, [*place]),

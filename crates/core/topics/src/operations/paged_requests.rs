@@ -1,13 +1,12 @@
 //! Carrying out the requests that have [waited for pages](super::pages), each client's in the order in which they came.
 
-use ledger::Time;
 use ledger::log::Log;
 
-use super::{operator, relayed_requests, requests};
+use super::{attach, operator, relayed_requests, requests};
 use crate::api::Events;
 use crate::log::{ConsumerBacklog, OperatorRequest};
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, Wait};
 
 /// Goes on with whatever waited for the pages that have come.
 pub fn resume(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
@@ -29,10 +28,8 @@ pub fn resume(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for OperatorRequest { id, request, .. } in operators {
         operator::carry_out(shard, id, request, cx);
     }
-    for ledger in due {
+    for &ledger in &due {
         shard.agenda.wake(ledger);
     }
-    if !cx.waitlist.standbys().is_empty() {
-        shard.agenda.retry_standbys_by(Time::default());
-    }
+    attach::retry_standbys(shard, |wait| matches!(wait, Wait::Page(ledger) if due.contains(&ledger)), cx);
 }

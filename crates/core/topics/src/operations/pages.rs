@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::volume::page;
-use ledger::{GenerationId, LedgerId, Payload};
+use ledger::{GenerationId, LedgerId, Payload, Time};
 
 use super::{detach, page_needs};
 use crate::api::admin::{self, Outcome, RequestId, Verb};
@@ -18,10 +18,12 @@ use crate::api::{Address, EntryPart, Events, Handle, Request, Role, SeekTarget};
 use crate::log::{Action, ConsumerBacklog, OperatorRequest};
 use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
-use crate::shared::{Context, WaitingAttach};
+use crate::shared::{Context, Wait, WaitingAttach};
 
 /// An operator's caller has soon given up, and its request must not take effect long after that.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(5);
+/// After a takeover thousands of producers stand by at once. Their pages wake them, so they are seldom looked at.
+const PRODUCER_POLL: Duration = Duration::from_millis(250);
 /// What a request that waits is charged, besides its ids.
 const REQUEST_BYTES: usize = 2 * size_of::<Request>();
 
@@ -109,30 +111,37 @@ pub fn admit_operator(
     None
 }
 
-/// Whether an attach must stand by. A producer does so only for a while, since it may have nothing to resend.
+/// The ledger for whose pages an attach must stand by. A producer does so only for a while, since it may have nothing to resend.
 pub fn must_stand_by(
     shard: &mut Shard,
     waiting: &WaitingAttach,
     cx: &mut Context<impl Log, impl Events>,
-) -> bool {
-    let Some(ledger) =
-        shard.page_waiters.has_volumes.then(|| shard.table.find(&waiting.attach.topic)).flatten()
-    else {
-        return false;
-    };
+) -> Option<LedgerId> {
+    let ledger = shard.page_waiters.has_volumes.then(|| shard.table.find(&waiting.attach.topic))??;
     let lacks =
         fetch(shard, ledger, page_needs::of_attach(&shard.table[ledger], &waiting.attach, cx.shared), cx.log);
     let is_relayed =
         |it: &OperatorRequest| it.ledger == ledger && matches!(it.request.verb, Verb::Relay { .. });
-    let must = match waiting.attach.role {
-        Role::Producer(_) => lacks && cx.now.time < waiting.until,
-        Role::Consumer(_) => lacks || shard.page_waiters.operators.iter().any(is_relayed),
+    let (must, poll) = match waiting.attach.role {
+        Role::Producer(_) => (lacks && cx.now.time < waiting.until, PRODUCER_POLL),
+        Role::Consumer(_) => (lacks || shard.page_waiters.operators.iter().any(is_relayed), CLIENT_POLL),
     };
     if must {
         probe::reached("pages: an attach waits");
-        shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
+        shard.agenda.retry_standbys_by(cx.now.time + poll);
     }
-    must
+    must.then_some(ledger)
+}
+
+/// Whether a producer that stands by need not be tried again yet, since a page of its topic is still to come.
+pub fn stands_by_still(shard: &mut Shard, waiting: &WaitingAttach, now: Time) -> bool {
+    let does = matches!(waiting.attach.role, Role::Producer(_))
+        && now < waiting.until
+        && matches!(waiting.wait, Wait::Page(ledger) if shard.reads.awaits_page(ledger));
+    if does {
+        shard.agenda.retry_standbys_by(now + PRODUCER_POLL);
+    }
+    does
 }
 
 /// Answers what waits at this address as if it had crossed an eviction. None of it may reach a later attachment.
@@ -190,8 +199,7 @@ pub fn tidy(shard: &mut Shard, ledgers: Vec<LedgerId>, cx: &mut Context<impl Log
     let busy: BTreeSet<_> = behind_barrier.chain(acks_in_doubt).map(|key| key.ledger).chain(peeked).collect();
     for ledger in ledgers {
         let topic = &mut shard.table[ledger];
-        let is_awaited =
-            shard.page_waiters.due.contains(&ledger) || !shard.reads.volumes_awaited_by(ledger).is_empty();
+        let is_awaited = shard.page_waiters.due.contains(&ledger) || shard.reads.awaits_page(ledger);
         if !(is_awaited
             || busy.contains(&ledger)
             || topic.subscriptions.iter().any(|it| it.seek.is_under_way()))

@@ -5,17 +5,19 @@
 
 use ledger::LedgerId;
 use ledger::log::Log;
-use records::Retention;
+use records::{LimitKinds, Retention};
 
 use super::{detach, feed, feed_life, held_digests, pages, peek, read_entries};
-use crate::api::{DropReason, Events};
+use crate::api::{DropReason, Events, Refusal, RefusalKind};
 use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{EntriesRecord, Record};
 use crate::subscription::Subscription;
-use crate::topic::{Topic, expired_links, expired_start, is_outgrown, skipping_limit, unwanted_end};
+use crate::topic::{
+    Topic, expired_links, expired_start, is_outgrown, released, skipping_limit, unwanted_end,
+};
 
 /// Lets the shard remember the lane's limits, so that it would know a store that has gone back to older ones.
 #[inline]
@@ -38,11 +40,10 @@ pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Eve
         || !shard.table[ledger].name.is_persistent()
 }
 
-/// Acks what has expired, also where no consumer is attached. Readers are spared: they may
-/// see whatever the retention keeps, acked or not.
+/// Acks what has expired, also where no consumer is attached.
 pub fn apply_ttl(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let end = shard.table[ledger].expired_end(cx.now.wall);
-    drop_unacked(shard, ledger, DropReason::Expired, |_, each| if each.durable { end } else { 0 }, cx);
+    drop_unacked(shard, ledger, DropReason::Expired, |_, each| if each.obeys_ttl() { end } else { 0 }, cx);
 }
 
 /// Has each subscription ack everything before the offset that `end_of` gives it, and counts what that drops.
@@ -122,13 +123,13 @@ pub fn apply_retention(
     let topic = &shard.table[ledger];
     let links = topic.entries.chain.links();
     let expired = expired_links(topic, retention, cx.now.wall);
-    let closed = links[..expired].partition_point(|link| !link.is_open(cx.log));
+    let closed = links.partition_point(|link| !link.is_open(cx.log)).min(expired);
     let open = links.last().filter(|link| link.is_open(cx.log));
-    let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(open, retention));
+    let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(&open, retention));
     let expired_bytes = open.filter(|_| wants_roll).map_or(0, |open| open.bytes.max(1));
     if let Some(unwanted) = topic.entries.chain.base_without(closed, cx.log) {
         let kept_from = topic.chunks_kept_from(unwanted.offset);
-        let deleted = links[..closed].partition_point(|link| link.end <= kept_from);
+        let deleted = links.partition_point(|link| link.end <= kept_from).min(closed);
         if let Some(base) = topic.entries.chain.base_without(deleted, cx.log) {
             trim(shard, ledger, base, cx);
         }
@@ -139,6 +140,42 @@ pub fn apply_retention(
         feed::end::review(shard, source.feed, cx);
     }
     expired_bytes
+}
+
+/// Has a topic begin at `wanted`, whatever its retention. What anybody has yet to read stays, and then this fails.
+pub fn delete_before(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    wanted: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    let topic = &shard.table[ledger];
+    // A time to live ends some readers' holds, and no other limit is asked.
+    if topic.ttl_seconds.is_some() && !may_drop(shard, ledger, cx) {
+        return Err(RefusalKind::TryAgain.because("the topic's limits are not confirmed"));
+    }
+    let retention = cx.shared.policies.retention_of(&topic.name).unwrap_or_default();
+    let retention = retention.without(LimitKinds::ALL).in_force();
+    let released = if probe::planted(probe::Bug::DeletionPassesHolds) {
+        wanted
+    } else {
+        released(topic, retention, cx.now.wall)
+    };
+    let (chain, free) = (&topic.entries.chain, wanted.min(released));
+    let start = topic.producers.uploads.as_ref().map_or(free, |uploads| uploads.start_by(free, chain));
+    let (start_before, feed) = (chain.start(), topic.source.as_ref().map(|source| source.feed));
+    move_start(shard, ledger, start, cx);
+    if let Some(feed) = feed.filter(|_| start > start_before) {
+        feed::end::review(shard, feed, cx);
+    }
+    let reason = "a group, a subscription or a consumer has yet to read some of those records";
+    if start.max(start_before) >= wanted { Ok(()) } else { Err(RefusalKind::NotAllowed.because(reason)) }
+}
+
+/// Whether [`delete_before`] may have left ledgers to trim, which must go even if the topic has no limits.
+pub fn has_deleted_records(topic: &Topic) -> bool {
+    let chain = &topic.entries.chain;
+    topic.entries.indices.is_some() && topic.feed.is_none() && chain.start() > chain.base().offset
 }
 
 fn move_start(shard: &mut Shard, ledger: LedgerId, start: Offset, cx: &mut Context<impl Log, impl Events>) {

@@ -150,6 +150,13 @@ pub fn finish_search(
         Some((Seeker::Reader(address, request_id), located)) => {
             cx.events.emit(address, Event::Located(request_id, located))
         }
+        Some((Seeker::Deleter(address, request_id), located)) => {
+            let event = match super::retention::delete_before(shard, key.ledger, offset, cx) {
+                Ok(()) => Event::Located(request_id, located),
+                Err(refusal) => Event::Refused(request_id, refusal),
+            };
+            return shard.writer.when_durable(crate::log::Action::Emit(address, event));
+        }
         Some((Seeker::Group(follow, index), _)) => {
             return super::groups::on_found(shard, key, (&follow, index), offset, cx);
         }

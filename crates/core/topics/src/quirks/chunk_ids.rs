@@ -5,7 +5,7 @@
 //! - Timers: none.
 //! - Bug: `journal/bugs/chunks-delivered-one-by-one.md`, `journal/bugs/python-dropped-a-chunked-message-that-came-again.md`.
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 
 /// How a consumer's chunks must be disguised.
 #[derive(Clone, Copy, Debug)]
@@ -19,10 +19,10 @@ pub struct ChunkHandling {
 }
 
 impl ChunkHandling {
-    pub fn of(habits: &Habits) -> Self {
+    pub fn of(client_quirks: &ClientQuirks) -> Self {
         Self {
-            needs_high_ids: habits.drops_chunks_below_its_ack,
-            needs_new_uuid: habits.trips_over_old_chunks,
+            needs_high_ids: client_quirks.drops_chunks_below_its_ack,
+            needs_new_uuid: client_quirks.trips_over_old_chunks,
         }
     }
 }

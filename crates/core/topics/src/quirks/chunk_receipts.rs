@@ -14,6 +14,6 @@ pub const HELD_RECEIPTS_ASSURED: usize = 1024;
 
 impl Client {
     pub fn needs_chunk_receipts_held(&self) -> bool {
-        self.habits.miscredits_chunks
+        self.client_quirks.miscredits_chunks
     }
 }

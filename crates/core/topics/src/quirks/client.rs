@@ -2,13 +2,13 @@
 
 use smol_str::SmolStr;
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 use crate::stored::Host;
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Debug, Default)]
 pub struct Client {
-    pub(super) habits: Habits,
+    pub(super) client_quirks: ClientQuirks,
     pub host: Host,
     /// The subject of its token. It is empty in a cluster without authentication.
     pub subject: SmolStr,
@@ -17,17 +17,17 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn set_habits(&mut self, habits: Habits) {
-        self.habits = habits;
+    pub fn set_client_quirks(&mut self, client_quirks: ClientQuirks) {
+        self.client_quirks = client_quirks;
     }
 
     /// Whether it speaks Kafka's protocol, so that its sends may say their [series](message::Series).
     pub fn goes_by_index(&self) -> bool {
-        self.habits.goes_by_index
+        self.client_quirks.goes_by_index
     }
 
     /// For the workarounds of deduplication.
-    pub fn habits(&self) -> Habits {
-        self.habits
+    pub fn client_quirks(&self) -> ClientQuirks {
+        self.client_quirks
     }
 }

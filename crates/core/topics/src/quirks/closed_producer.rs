@@ -27,6 +27,10 @@ pub enum Presence {
 impl Presence {
     /// That of a producer which has just attached.
     pub fn of(client: &Client, reconnections: u64) -> Self {
-        if reconnections > 0 && client.habits.attaches_after_closing { Self::Doubtful } else { Self::Certain }
+        if reconnections > 0 && client.client_quirks.attaches_after_closing {
+            Self::Doubtful
+        } else {
+            Self::Certain
+        }
     }
 }

@@ -8,9 +8,9 @@
 //! It drops the message that is too many. So a first grant of one permit is followed by a ping, and nothing is sent until
 //! the pong. If a second grant comes before that, only a new attach can tell how many it means.
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 
 /// Whether a consumer's first grant may come again.
-pub fn may_be_doubled(habits: Habits, permits: u32) -> bool {
-    habits.doubles_first_permit && permits == 1
+pub fn may_be_doubled(client_quirks: ClientQuirks, permits: u32) -> bool {
+    client_quirks.doubles_first_permit && permits == 1
 }

@@ -10,11 +10,11 @@ use super::client::Client;
 impl Client {
     /// Whether a consumer that reconnects may ask for the last id just before it attaches.
     pub fn asks_before_attaching(&self) -> bool {
-        self.habits.asks_before_attaching
+        self.client_quirks.asks_before_attaching
     }
 
     /// Whether a consumer does not attach again while its seek is unanswered, and may send its next request before it has.
     pub fn waits_for_its_seek(&self) -> bool {
-        self.habits.waits_for_its_seek
+        self.client_quirks.waits_for_its_seek
     }
 }

@@ -1,4 +1,4 @@
-//! Keeping a consumer's queue empty, if its client would otherwise [lose an entry](crate::api::Habits::keeps_start_after_seek)
+//! Keeping a consumer's queue empty, if its client would otherwise [lose an entry](crate::api::ClientQuirks::keeps_start_after_seek)
 //! when it reconnects.
 //!
 //! - Client: Go. Shown in 0.21.

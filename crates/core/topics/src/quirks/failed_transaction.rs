@@ -11,6 +11,6 @@ use super::client::Client;
 
 impl Client {
     pub fn cannot_end_failed_transactions(&self) -> bool {
-        self.habits.strands_transactions
+        self.client_quirks.strands_transactions
     }
 }

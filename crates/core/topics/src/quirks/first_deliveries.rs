@@ -20,7 +20,7 @@ use std::time::Duration;
 use ledger::Time;
 
 use super::turn::Turn;
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 use crate::cursor::{ACK_SET_WORDS_MAX, Cursor};
 use crate::entries::{CachedEntry, Offset};
 
@@ -149,11 +149,11 @@ pub enum Taken {
 }
 
 impl TakenStart {
-    pub fn part_of(self, entry: &CachedEntry, habits: &Habits) -> Taken {
+    pub fn part_of(self, entry: &CachedEntry, client_quirks: &ClientQuirks) -> Taken {
         match (entry.summary.batch_size, self.index) {
             (None, _) => Taken::All,
             // Go's client names no index. Others name none if they have had nothing of the batch.
-            (Some(1), None) if habits.misplaces_readers => Taken::All,
+            (Some(1), None) if client_quirks.misplaces_readers => Taken::All,
             (Some(size), Some(index)) if index < size && size.div_ceil(64) as usize <= ACK_SET_WORDS_MAX => {
                 Taken::Messages { count: index + 1, of: size }
             }

@@ -54,7 +54,7 @@ pub enum Patience {
 impl Client {
     /// Whether its producers can be paused for a mere sequence ID, long after any fault.
     pub fn sends_before_answer(&self) -> bool {
-        self.habits.sends_before_answer
+        self.client_quirks.sends_before_answer
     }
 }
 

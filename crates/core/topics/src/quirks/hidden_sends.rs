@@ -35,7 +35,7 @@ const SUBJECT_BYTES: usize = 64;
 
 impl Client {
     pub fn hides_transactions(&self) -> bool {
-        self.habits.hides_transactions
+        self.client_quirks.hides_transactions
     }
 }
 

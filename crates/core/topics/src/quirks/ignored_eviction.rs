@@ -11,6 +11,6 @@ use crate::api::Attachment;
 impl Client {
     /// Whether only the end of its connection makes it attach this again.
     pub fn ignores_eviction_of(&self, attachment: Attachment) -> bool {
-        self.habits.ignores_eviction && matches!(attachment, Attachment::Producer(_))
+        self.client_quirks.ignores_eviction && matches!(attachment, Attachment::Producer(_))
     }
 }

@@ -12,7 +12,7 @@
 //! So the delivery says which it is. The client begins its acks from the delivery's ack set, and repeats the words beyond
 //! the batch untouched. Those get the messages that were acked, and a seal, and each ack brings them back.
 
-use crate::api::{EntryPart, Habits};
+use crate::api::{ClientQuirks, EntryPart};
 use crate::cursor::all_but;
 
 /// The last word of an ack set that has the addition.
@@ -20,10 +20,10 @@ const SEAL: i64 = i64::from_be_bytes(*b"ledgerln");
 
 /// The ack set to deliver for a batch of so many `messages`, unless the `unacked` ones will do.
 #[cold]
-pub fn with_addition(habits: &Habits, unacked: &[i64], messages: u32) -> Option<Vec<i64>> {
+pub fn with_addition(client_quirks: &ClientQuirks, unacked: &[i64], messages: u32) -> Option<Vec<i64>> {
     let acked = all_but(unacked, messages);
     let first_unacked = (0..messages).find(|&index| !has(&acked, index))?;
-    let is_needed = habits.inherits_acks && (first_unacked..messages).any(|index| has(&acked, index));
+    let is_needed = client_quirks.inherits_acks && (first_unacked..messages).any(|index| has(&acked, index));
     is_needed.then(|| [all_but(&acked, messages), acked, vec![SEAL]].concat())
 }
 
@@ -48,7 +48,7 @@ mod tests {
     use super::*;
     use crate::api::MessageId;
 
-    const GO: fn() -> Habits = || Habits { inherits_acks: true, ..Habits::default() };
+    const GO: fn() -> ClientQuirks = || ClientQuirks { inherits_acks: true, ..ClientQuirks::default() };
 
     #[test]
     fn an_ack_names_only_what_the_application_has_acked_of_its_own_delivery() {
@@ -66,6 +66,6 @@ mod tests {
     #[test]
     fn nothing_is_added_if_only_the_first_messages_are_acked_or_the_client_has_no_need() {
         assert_eq!(with_addition(&GO(), &[0b110], 3), None);
-        assert_eq!(with_addition(&Habits::default(), &[0b001], 3), None);
+        assert_eq!(with_addition(&ClientQuirks::default(), &[0b001], 3), None);
     }
 }

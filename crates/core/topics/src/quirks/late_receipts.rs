@@ -22,6 +22,6 @@ pub fn may_have_timed_out(since: WallTime, now: WallTime) -> bool {
 
 impl Client {
     pub fn mistakes_late_receipts(&self) -> bool {
-        !self.habits.knows_late_receipts
+        !self.client_quirks.knows_late_receipts
     }
 }

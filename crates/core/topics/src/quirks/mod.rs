@@ -2,7 +2,7 @@
 //!
 //! Each is one file, which names its client, its releases, its timers and its bug. It is a small state machine that is
 //! told what has happened and says what to do, and it touches no topic. Only this folder and `deduplication/quirks/` read a
-//! client's [`Habits`](crate::Habits). The rest of the crate sees hooks:
+//! client's [`ClientQuirks`](crate::ClientQuirks). The rest of the crate sees hooks:
 //!
 //! - [`ConsumerQuirks`], for attach, permits, delivery, ack, seek and eviction.
 //! - [`SubscriptionQuirks`], for what outlives a consumer's attachment.

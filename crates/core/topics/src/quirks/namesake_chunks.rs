@@ -15,6 +15,6 @@ impl Client {
         // A client begins each uuid with the producer's name. Any other chunk was made by its application.
         let is_own =
             metadata.chunk.is_some_and(|chunk| chunk.uuid.starts_with(metadata.producer_name.as_bytes()));
-        self.habits.dates_chunks_alike && is_own
+        self.client_quirks.dates_chunks_alike && is_own
     }
 }

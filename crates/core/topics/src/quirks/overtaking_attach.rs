@@ -24,7 +24,7 @@ const DETACHED_MAX: usize = 4096;
 
 impl Client {
     pub fn overtakes_sends(&self) -> bool {
-        self.habits.overtakes_sends
+        self.client_quirks.overtakes_sends
     }
 }
 

@@ -25,15 +25,15 @@ pub struct CountAtAttach {
 
 impl Client {
     pub fn counting(&self) -> Counting {
-        self.habits.counting
+        self.client_quirks.counting
     }
 
     pub fn count_at_attach(&self, topic: &TopicName, request: &ProducerOptions) -> CountAtAttach {
-        let may_hide_one = self.habits.hides_reconnections && request.may_hide_reconnection;
+        let may_hide_one = self.client_quirks.hides_reconnections && request.may_hide_reconnection;
         CountAtAttach {
             counting: self.counting(),
             reconnections: request.reconnections.max(may_hide_one.into()),
-            may_have_begun: self.habits.numbers_before_attaching && topic.partition_index().is_some(),
+            may_have_begun: self.client_quirks.numbers_before_attaching && topic.partition_index().is_some(),
             may_be_added: topic.partition_index() > Some(0),
         }
     }

@@ -15,8 +15,8 @@ impl Client {
     /// Whether its question is better refused than held.
     pub fn repeats(&self, question: &Question) -> bool {
         match question {
-            Question::Schema { .. } => self.habits.asks_again_for_a_schema,
-            _ => self.habits.asks_again_for_a_list,
+            Question::Schema { .. } => self.client_quirks.asks_again_for_a_schema,
+            _ => self.client_quirks.asks_again_for_a_list,
         }
     }
 }

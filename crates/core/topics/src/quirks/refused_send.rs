@@ -11,12 +11,12 @@ use crate::api::{Refusal, RefusalKind};
 impl Client {
     /// Whether it brings a refused send again until that times out, and meanwhile sends nothing else.
     pub fn repeats_refused_sends(&self) -> bool {
-        self.habits.dies_of_a_refused_send
+        self.client_quirks.dies_of_a_refused_send
     }
 
     /// The refusal of a send, in a form that this client survives.
     pub fn survivable(&self, refusal: Refusal) -> Refusal {
-        let is_fatal = self.habits.dies_of_a_refused_send && refusal.kind != RefusalKind::Damaged;
+        let is_fatal = self.client_quirks.dies_of_a_refused_send && refusal.kind != RefusalKind::Damaged;
         if is_fatal { Refusal { kind: RefusalKind::TryAgain, ..refusal } } else { refusal }
     }
 }

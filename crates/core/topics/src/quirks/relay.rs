@@ -10,6 +10,6 @@ use super::client::Client;
 impl Client {
     /// Whether a new producer has nothing to do with the last.
     pub fn serves_callers_in_turn(&self) -> bool {
-        self.habits.serves_callers_in_turn
+        self.client_quirks.serves_callers_in_turn
     }
 }

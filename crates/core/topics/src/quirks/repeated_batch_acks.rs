@@ -18,7 +18,7 @@ use crate::api::{Refusal, RefusalKind};
 
 impl Client {
     pub fn repeats_acks_of_a_batch(&self) -> bool {
-        self.habits.sums_batch_acks
+        self.client_quirks.sums_batch_acks
     }
 }
 

@@ -11,6 +11,6 @@ use super::client::Client;
 
 impl Client {
     pub fn restamps_resends(&self) -> bool {
-        self.habits.restamps_resends
+        self.client_quirks.restamps_resends
     }
 }

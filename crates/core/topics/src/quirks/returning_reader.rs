@@ -19,7 +19,7 @@ use probe::Bug;
 use super::consumer::ConsumerQuirks;
 use super::first_deliveries::{FirstDeliveries, TakenStart};
 use crate::api::{
-    Attach, ConsumerOptions, Habits, Mark, MessageId, Refusal, RefusalKind, StartAt, SubscriptionKind,
+    Attach, ClientQuirks, ConsumerOptions, Mark, MessageId, Refusal, RefusalKind, StartAt, SubscriptionKind,
 };
 use crate::entries::{Chain, Offset};
 use crate::places::{Nacks, Place, Places};
@@ -55,7 +55,7 @@ pub struct Settlement {
 pub struct ArrivingReader<'a> {
     attach: &'a Attach,
     request: &'a ConsumerOptions,
-    habits: Habits,
+    client_quirks: ClientQuirks,
     key: ReaderKey,
     /// Whether its client will never name a message that it has read.
     is_forgetful: bool,
@@ -65,7 +65,13 @@ impl<'a> ArrivingReader<'a> {
     /// `None` unless it is a reader, of a topic that has a past.
     pub fn of(attach: &'a Attach, request: &'a ConsumerOptions, quirks: &ConsumerQuirks) -> Option<Self> {
         let key = quirks.place().filter(|_| !request.durable)?;
-        Some(Self { attach, request, habits: quirks.habits, key, is_forgetful: quirks.is_forgetful() })
+        Some(Self {
+            attach,
+            request,
+            client_quirks: quirks.client_quirks,
+            key,
+            is_forgetful: quirks.is_forgetful(),
+        })
     }
 
     pub fn key(&self) -> ReaderKey {
@@ -76,7 +82,7 @@ impl<'a> ArrivingReader<'a> {
     fn place<'t>(&self, topic: Known<'t>) -> Option<&'t Place> {
         topic.places.get(self.key).filter(|place| {
             let requests = self.attach.request_id.wrapping_sub(place.request_id);
-            match self.habits.repeats_first_subscribe {
+            match self.client_quirks.repeats_first_subscribe {
                 _ if place.client == Some(self.attach.address.client) => true,
                 true => self.request.has_random_name || (place.away < RECONNECTION && !place.was_closed),
                 false if self.needs_mark() => false,
@@ -97,13 +103,13 @@ impl<'a> ArrivingReader<'a> {
 
     /// Whether it would have a mark, if it had been attached before.
     fn needs_mark(&self) -> bool {
-        self.habits.takes_a_name && self.request.mark.is_none()
+        self.client_quirks.takes_a_name && self.request.mark.is_none()
     }
 
     /// Whether it may take over a subscription that was kept for the reader that sought. A client that repeats its
     /// first subscribe may come back from a seek under a new id.
     pub fn may_be_awaited(&self, topic: Known) -> bool {
-        self.habits.repeats_first_subscribe || self.place(topic).is_some()
+        self.client_quirks.repeats_first_subscribe || self.place(topic).is_some()
     }
 
     /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly, unless a
@@ -139,7 +145,7 @@ impl<'a> ArrivingReader<'a> {
         let kept_from = chain
             .find_for(self.request.reads_compacted, id)
             .map_or_else(|next| next, |named| named + u64::from(doubts_named));
-        self.habits.keeps_start_after_seek
+        self.client_quirks.keeps_start_after_seek
             && place.asked.is_none()
             && id != MessageId::LATEST
             && place.origin.max(chain.start_for(self.request.reads_compacted)) < kept_from
@@ -161,14 +167,14 @@ impl<'a> ArrivingReader<'a> {
     fn surely_owns(&self, place: &Place) -> bool {
         // The close with which such a client answers an eviction may just as well be its application's.
         let may_have_closed =
-            place.was_closed || (self.habits.keeps_its_queue && place.reason != StartReason::Sought);
+            place.was_closed || (self.client_quirks.keeps_its_queue && place.reason != StartReason::Sought);
         (place.client == Some(self.attach.address.client) && !may_have_closed)
             || self.request.has_random_name
             || self.request.mark.is_some()
     }
 
     fn opens_slowly(&self, topic: Known) -> bool {
-        self.habits.misplaces_readers
+        self.client_quirks.misplaces_readers
             && !self.is_forgetful
             && self.place(topic).is_none_or(|place| place.began_at_id)
     }
@@ -176,7 +182,7 @@ impl<'a> ArrivingReader<'a> {
     /// Whether it is a consumer whose client has a start only because it has sought to an id. Unlike a reader, it does
     /// not know what its application has taken. So its queue is kept empty, and it then names that id for good.
     fn has_sought(&self, topic: Known) -> bool {
-        self.habits.keeps_start_after_seek
+        self.client_quirks.keeps_start_after_seek
             && !self.is_forgetful
             && self.place(topic).is_some_and(|place| !place.began_at_id)
     }
@@ -187,8 +193,9 @@ impl<'a> ArrivingReader<'a> {
         // Request ids that are so high began at a random number.
         let is_own = |place: &Place| self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX;
         // What a consumer discards would hold its key, whichever release of Java's it is.
-        let shares_keys = self.request.kind == SubscriptionKind::KeyShared && !self.habits.misplaces_readers;
-        let must_know = self.habits.keeps_permit_of_start || shares_keys;
+        let shares_keys =
+            self.request.kind == SubscriptionKind::KeyShared && !self.client_quirks.misplaces_readers;
+        let must_know = self.client_quirks.keeps_permit_of_start || shares_keys;
         let names_taken = |place: &&Place| {
             self.opens_slowly(topic)
                 || ((must_know || self.is_done_with_start(place, topic)) && is_own(place))
@@ -219,7 +226,7 @@ impl<'a> ArrivingReader<'a> {
             topic.chain.find_for(self.request.reads_compacted, id).is_ok_and(|it| it < place.floor)
         };
         let has_random_ids = place.request_id > REQUESTS_BETWEEN_MAX;
-        self.habits.hides_its_epoch
+        self.client_quirks.hides_its_epoch
             && match place.began_at_id {
                 true => has_random_ids || self.request.has_random_name,
                 false => has_random_ids && self.named().is_some_and(is_acked),
@@ -236,7 +243,7 @@ impl<'a> ArrivingReader<'a> {
 
     /// Its place, if it is a returning consumer that names what it has taken as a reader does, and yet may nack that.
     fn place_of_consumer<'t>(&self, topic: Known<'t>) -> Option<&'t Place> {
-        self.place(topic).filter(|place| !place.began_at_id && self.habits.hides_its_epoch)
+        self.place(topic).filter(|place| !place.began_at_id && self.client_quirks.hides_its_epoch)
     }
 
     /// The first entry that such a consumer has taken and is not known to have acked.
@@ -279,7 +286,7 @@ impl<'a> ArrivingReader<'a> {
         let place = self.place(topic).filter(is_uninformed)?;
         let offset = match self.is_forgetful {
             true if self.surely_owns(place) => place.floor,
-            true if self.habits.repeats_first_subscribe => place.floor.min(asked),
+            true if self.client_quirks.repeats_first_subscribe => place.floor.min(asked),
             true => place.floor.min(asked.max(place.origin)),
             false if self.has_sought(topic) => place.floor,
             false => place.origin,
@@ -344,7 +351,7 @@ impl<'a> ArrivingReader<'a> {
     /// The first entry for which an ack may be from before its last seek, if its subscription is made anew at `start`.
     /// Go's client can send such acks after it has attached again, even twice.
     pub fn doubts_acks_from(&self, topic: Known, start: Offset) -> Option<Offset> {
-        if self.habits.misplaces_readers && self.is_at_its_seek(topic, start) {
+        if self.client_quirks.misplaces_readers && self.is_at_its_seek(topic, start) {
             return Some(start);
         }
         // It may have sought at another owner. If not, only an ack can show that it has taken the entry at its start.
@@ -430,9 +437,9 @@ impl<'a> ArrivingReader<'a> {
         let taken = named.ok().filter(|_| place.reason == StartReason::Taken);
         watches.taken_start = taken.map(|offset| TakenStart { offset, index: self.request.start_index });
         // A permit that is given back can lead to an eviction, so an old release gets one only if it will be known again.
-        let is_known_java = self.habits.hides_its_epoch
+        let is_known_java = self.client_quirks.hides_its_epoch
             && (self.attach.request_id > REQUESTS_BETWEEN_MAX || self.request.has_random_name);
-        let may_discard_start = self.habits.keeps_permit_of_start
+        let may_discard_start = self.client_quirks.keeps_permit_of_start
             || (is_known_java && place.began_at_id)
             || (self.request.kind == SubscriptionKind::Shared && !self.is_forgetful);
         watches.first_deliveries = if place.discards_since.is_some() {

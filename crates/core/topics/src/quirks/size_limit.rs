@@ -9,7 +9,7 @@
 
 use ledger::Time;
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 use crate::entries::{CachedEntry, metadata_of};
 use crate::settings::RECONNECTION;
 
@@ -28,15 +28,15 @@ impl Outgrown {
 }
 
 #[inline]
-pub fn is_too_large(habits: &Habits, entry: &CachedEntry) -> bool {
-    habits.size_max.is_some_and(|size_max| entry.body.exceeds(size_max as usize))
+pub fn is_too_large(client_quirks: &ClientQuirks, entry: &CachedEntry) -> bool {
+    client_quirks.size_max.is_some_and(|size_max| entry.body.exceeds(size_max as usize))
 }
 
 /// Whether the client may discard an entry for a limit that another broker has told it. It then says so at once.
 #[inline]
-pub fn may_be_discarded(habits: &Habits, entry: &CachedEntry) -> bool {
-    habits.shares_size_max
-        && entry.body.exceeds(Habits::SHARED_SIZE_MIN)
+pub fn may_be_discarded(client_quirks: &ClientQuirks, entry: &CachedEntry) -> bool {
+    client_quirks.shares_size_max
+        && entry.body.exceeds(ClientQuirks::SHARED_SIZE_MIN)
         && !entry.summary.is_chunk
         && metadata_of(&entry.body).compression != 0
 }

@@ -134,6 +134,6 @@ impl LookupHolds {
 impl Client {
     /// Its host, if its consumers can skip messages when they reconnect.
     pub fn host_that_sorts(&self) -> Option<Host> {
-        sorts_apart(self.habits).then_some(self.host)
+        sorts_apart(self.client_quirks).then_some(self.host)
     }
 }

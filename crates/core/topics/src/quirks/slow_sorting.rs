@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use crate::api::Habits;
+use crate::api::ClientQuirks;
 
 /// Before an eviction that is planned, a consumer is sent nothing for this long.
 pub const QUIET: Duration = Duration::from_millis(400);
@@ -23,6 +23,6 @@ pub const SORTING_MAX: Duration = Duration::from_secs(4);
 pub const QUIET_BEFORE_SEEK: Duration = Duration::from_millis(200);
 
 /// Whether a client has this fault.
-pub fn sorts_apart(habits: Habits) -> bool {
-    habits.needs_quiet_before_eviction
+pub fn sorts_apart(client_quirks: ClientQuirks) -> bool {
+    client_quirks.needs_quiet_before_eviction
 }

@@ -36,7 +36,7 @@ pub struct WarningLookups(BTreeMap<u64, Lookups>);
 impl WarningLookups {
     /// The client is being told to attach to this topic here.
     pub fn on_lookup(&mut self, topic: &TopicName, now: Time, client: &Client) {
-        if !client.habits.attaches_twice {
+        if !client.client_quirks.attaches_twice {
             return;
         }
         if self.0.len() == LOOKED_UP_MAX {

@@ -11,6 +11,7 @@ mod small_map;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::ops::Bound;
 
 use budget::Charge;
 use ledger::Time;
@@ -49,8 +50,8 @@ pub struct Devices {
     /// What the guests take.
     bytes: usize,
     pub charge: Option<Charge>,
-    /// See [`DeviceStore::inlet_hint`](crate::DeviceStore::inlet_hint).
-    pub inlet_hint: Option<Attachment>,
+    /// See [`DeviceStore::publisher_hint`](crate::DeviceStore::publisher_hint).
+    pub publisher_hint: Option<Attachment>,
     /// When the guests were last reviewed, and a confirmation that follows all that they had sent by then.
     pub reviewed: Option<(Time, Confirmation)>,
     /// The search for the digests that level 1 has not saved, while it runs.
@@ -82,6 +83,24 @@ impl Session {
     /// What is durable of it, or is about to be.
     pub fn saved(&self) -> &SavedSession {
         &self.saved
+    }
+
+    /// Its records for a snapshot.
+    pub(crate) fn save(&self, name: &SessionName) -> impl Iterator<Item = DeviceRecord> {
+        let saved = DeviceRecord::Session(name.clone(), Some(self.saved.clone()));
+        let warrant = self.warrant.clone().map(|warrant| DeviceRecord::Warrant(name.clone(), Some(warrant)));
+        let filters = self
+            .filters
+            .iter()
+            .map(|(topic, copy)| DeviceRecord::Filters(name.clone(), topic.clone(), Box::new(copy.clone())));
+        let due_wills =
+            self.due_wills.iter().map(|due| DeviceRecord::DueWill(name.clone(), Some(Box::new(due.clone()))));
+        [saved, DeviceRecord::Called(name.clone(), self.called_at)]
+            .into_iter()
+            .chain(self.began.map(|history| DeviceRecord::Began(name.clone(), history)))
+            .chain(due_wills)
+            .chain(warrant)
+            .chain(filters)
     }
 
     /// What its namespace pays for its filters, besides.
@@ -256,26 +275,16 @@ impl Devices {
         Some(())
     }
 
-    /// All of it, for a snapshot.
+    /// The sessions that follow the one with this name, in order.
+    pub fn sessions_after(
+        &self,
+        name: Option<&SessionName>,
+    ) -> impl Iterator<Item = (&SessionName, &Session)> {
+        self.sessions.range((name.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+    }
+
+    /// All but the sessions, for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = DeviceRecord> {
-        let sessions = self.sessions.iter().flat_map(|(name, session)| {
-            let saved = DeviceRecord::Session(name.clone(), Some(session.saved.clone()));
-            let warrant =
-                session.warrant.clone().map(|warrant| DeviceRecord::Warrant(name.clone(), Some(warrant)));
-            let filters = session.filters.iter().map(|(topic, copy)| {
-                DeviceRecord::Filters(name.clone(), topic.clone(), Box::new(copy.clone()))
-            });
-            let due_wills = session
-                .due_wills
-                .iter()
-                .map(|due| DeviceRecord::DueWill(name.clone(), Some(Box::new(due.clone()))));
-            [saved, DeviceRecord::Called(name.clone(), session.called_at)]
-                .into_iter()
-                .chain(session.began.map(|history| DeviceRecord::Began(name.clone(), history)))
-                .chain(due_wills)
-                .chain(warrant)
-                .chain(filters)
-        });
         let clock = (self.clock > 0).then_some(DeviceRecord::Clock(self.clock));
         let guests = self.guests.iter().flat_map(|(&number, guest)| {
             let Guest { birth, epoch, .. } = **guest;
@@ -295,7 +304,6 @@ impl Devices {
         [DeviceRecord::LastEpoch(self.last_epoch)]
             .into_iter()
             .chain(clock)
-            .chain(sessions)
             .chain(guests)
             .chain(shares)
             .chain(retained)

@@ -10,6 +10,7 @@ mod context;
 mod disk_room;
 mod dropped;
 mod effort;
+mod feed_turns;
 mod latencies;
 mod limits_lease;
 mod passes;
@@ -38,6 +39,8 @@ pub use self::disk_room::DiskRoom;
 pub use self::dropped::{DropCounts, DropTotals, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
+pub use self::feed_turns::FEED_TURN_POLL;
+use self::feed_turns::FeedTurns;
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::relayed_requests::{Identity, RelayedRequest, RelayedRequests};
@@ -100,6 +103,7 @@ pub struct Shared {
     pub sharding: records::Sharding,
     pub(crate) stats: TopicStats,
     pub(crate) background: Background,
+    pub(crate) feed_turns: FeedTurns,
     /// From when to when a read was last seen to have waited for the budget, and longer than any other.
     pub(crate) longest_read_wait: Option<std::ops::Range<Time>>,
     /// How much of the read budget is reserved by reads in flight. Windows hold the rest of what is in use.
@@ -155,6 +159,7 @@ impl Shared {
             longest_read_wait: None,
             reserved_read_bytes: 0,
             background: Background::new(tuning.backlog_bytes_per_second),
+            feed_turns: FeedTurns::new(tuning.read_budget_bytes as u64 / 2),
             tuning,
             stats: TopicStats::default(),
             outgrown: Default::default(),

@@ -45,7 +45,7 @@ pub struct Identity {
     pub is_forgetful: bool,
     /// Whether its client may seek on other topics at once, and drop what they bring until this one has answered.
     pub seeks_with_siblings: bool,
-    /// Whether its client [keeps a start](crate::api::Habits::keeps_start_after_seek) that it may replace with the cursor.
+    /// Whether its client [keeps a start](crate::api::ClientQuirks::keeps_start_after_seek) that it may replace with the cursor.
     pub keeps_start: bool,
     /// The last entry that it was sent, if it is such a reader and will keep them all, with the ping that followed it.
     pub queued: Option<(MessageId, PingNumber)>,

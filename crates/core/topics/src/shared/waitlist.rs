@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use budget::Charge;
-use ledger::Time;
+use ledger::{LedgerId, Time};
 
 use super::budgets::Budgets;
 use crate::api::{Address, Attach, Event, Events, Refusal};
@@ -28,8 +28,8 @@ pub enum Wait {
     Bookmarks(u64),
     /// For another producer or consumer to leave, or to show that it is alive. The topics end this wait themselves.
     Rival,
-    /// For a page of its topic. It stands by as for a rival.
-    Page,
+    /// For a page of its topic, which has this ledger. It stands by as for a rival.
+    Page(LedgerId),
 }
 
 /// An attach that waits.
@@ -45,8 +45,12 @@ pub struct WaitingAttach {
     pub bookmarked: u32,
     /// What the catalogue has said of a feed's numbers for its topic's schemas.
     pub translation: Option<Vec<u32>>,
+    /// The shard's count of feeds from before the catalogue was asked for that.
+    pub(crate) feeds_made_before: u32,
     /// Whether a batch has failed to recognise its schema, so that it must be admitted by itself.
     pub asks_alone: bool,
+    /// How many probes the lane's clients had answered when it first met a rival. Only a later answer shows one to be alive.
+    pub(crate) probes_answered: Option<u64>,
     /// What its namespace pays until it is answered.
     pub(crate) charge: Charge,
     /// Once it has reached its topic, the room that is reserved for the producer or consumer.
@@ -64,9 +68,16 @@ impl WaitingAttach {
             bookmarked: 0,
             asks_alone: false,
             translation: None,
+            feeds_made_before: 0,
+            probes_answered: None,
             charge,
             reserved: None,
         })
+    }
+
+    /// It waits for a question to the catalogue that was not asked before its shard had made so many feeds.
+    pub fn note_question(&mut self, feeds_made: u32) {
+        (self.translation, self.feeds_made_before) = (None, feeds_made);
     }
 
     /// Answers it with a refusal.
@@ -91,7 +102,7 @@ impl Waitlist {
     pub fn push(&mut self, waiting: WaitingAttach, wait: Wait) {
         self.addresses.insert(waiting.attach.address);
         let list =
-            if matches!(wait, Wait::Rival | Wait::Page) { &mut self.standbys } else { &mut self.arriving };
+            if matches!(wait, Wait::Rival | Wait::Page(_)) { &mut self.standbys } else { &mut self.arriving };
         list.push(WaitingAttach { wait, ..waiting });
     }
 
@@ -157,8 +168,8 @@ impl Waitlist {
         &self.standbys
     }
 
-    pub(crate) fn take_standbys(&mut self, is_chosen: impl Fn(&Attach) -> bool) -> Vec<WaitingAttach> {
-        take(&mut self.standbys, &mut self.addresses, |waiting| is_chosen(&waiting.attach))
+    pub(crate) fn take_standbys(&mut self, is_chosen: impl Fn(&WaitingAttach) -> bool) -> Vec<WaitingAttach> {
+        take(&mut self.standbys, &mut self.addresses, is_chosen)
     }
 }
 

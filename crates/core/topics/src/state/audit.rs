@@ -68,6 +68,7 @@ pub fn check_snapshot(snapshot: &[u8], table: &mut Table) {
         // A successor gets the rest of the chain from the generations' records.
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
         write::all(copy, usize::MAX, &mut again);
+        write::sessions(copy, None, usize::MAX, &mut again);
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
     }
     if again != snapshot {

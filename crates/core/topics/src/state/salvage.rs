@@ -155,7 +155,7 @@ impl Gathering {
         for (ledger, remains) in &mut self.topics {
             let Some((generation, tenure)) = remains.unproven else { continue };
             // Nothing is appended to a ledger before its name is confirmed, and it keeps that while it has entries.
-            match closed.iter().find(|it| it.ledgers.contains_key(ledger)) {
+            match closed.iter().find(|it| it.ledgers.contains(*ledger)) {
                 Some(oldest) if oldest.last() <= generation || oldest.tenure == tenure => {
                     remains.unproven = None
                 }
@@ -304,7 +304,7 @@ pub fn find_feeds(table: &mut Table, sharding: &records::Sharding) {
 /// Gives each topic its closed ledgers, and rewinds those whose state is not whole or does not fit them.
 pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTopicNamer, is_whole: bool) {
     for generation in closed {
-        for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| ledger.is_topic()) {
+        for (ledger, extent) in generation.ledgers.iter().filter(|(ledger, _)| ledger.is_topic()) {
             fill_up_to(table, ledger, namer);
             table[ledger].entries.chain.add_closed(generation, ledger, extent);
         }

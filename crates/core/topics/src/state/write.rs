@@ -6,7 +6,8 @@ use records::intents::IntentId;
 
 use super::parts::{Acks, Anchor, Checkpoint, Count, Delays, Drops, Founding, InUse, Labels, Learnt, Quirks};
 use super::saved::{Records, Saved};
-use crate::stored::{EntriesRecord, FeedRecord, Record};
+use crate::api::devices::SessionName;
+use crate::stored::{DeviceRecord, EntriesRecord, FeedRecord, Record};
 use crate::topic::{Intake, Life, Topic};
 
 /// Something that is done with each part. A closure would not do, since the parts' types differ.
@@ -64,12 +65,35 @@ pub(super) fn progress(topic: &mut Topic, out: &mut Vec<u8>) {
     each_part(topic, 0, &mut Changes(Records::new(topic.ledger, out)));
 }
 
-/// Writes all that is durable of a topic, but only about `name_bytes` of its producers' names. The others must
-/// follow by [`write_names`](super::parts::write_names). Its progress must have just been written.
+/// Writes all that is durable of a topic, but none of its [`sessions`] and only about `name_bytes` of its producers' names.
+/// The others must follow by [`write_names`](super::parts::write_names). Its progress must have just been written.
 pub(super) fn all(topic: &mut Topic, name_bytes: usize, out: &mut Vec<u8>) {
     write_head(topic, &mut Records::new(topic.ledger, out));
     each_part(topic, name_bytes, &mut Everything(Records::new(topic.ledger, out)));
     write_tail(topic, &mut Records::new(topic.ledger, out));
+}
+
+/// Writes the sessions of a home that follow the one `after`, until `out` has so many bytes that it is `full`. Returns the
+/// last of them, unless the home has no more.
+pub(super) fn sessions(
+    topic: &Topic,
+    after: Option<&SessionName>,
+    full: usize,
+    out: &mut Vec<u8>,
+) -> Option<SessionName> {
+    let devices = topic.devices.as_ref()?;
+    if after.is_some() {
+        // It may have risen with a session that has come and gone uncopied.
+        Record::Devices(DeviceRecord::LastEpoch(devices.last_epoch)).write(topic.ledger, out);
+    }
+    let mut rest = devices.sessions_after(after).peekable();
+    loop {
+        let (name, session) = rest.next()?;
+        session.save(name).for_each(|record| Record::Devices(record).write(topic.ledger, out));
+        if out.len() >= full {
+            return rest.peek().map(|_| name.clone());
+        }
+    }
 }
 
 /// Writes what rare changes have made of the topic itself.
@@ -82,6 +106,9 @@ fn write_head(topic: &mut Topic, out: &mut Records) {
     Record::ordinal_of(topic).into_iter().for_each(&mut write);
     FeedRecord::all_of(topic).for_each(&mut write);
     topic.limits_seen.map(Record::LimitsSeen).into_iter().for_each(&mut write);
+    if topic.salvaged_in > 0 {
+        write(Record::Entries(EntriesRecord::SalvagedIn(topic.salvaged_in)));
+    }
     topic.former_uses.iter().flat_map(|uses| uses.save()).map(Record::Quirk).for_each(&mut write);
     write(Record::trimmed(topic.entries.chain.base()));
     if topic.entries.chain.start() > topic.entries.chain.base().offset {

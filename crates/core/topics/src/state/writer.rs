@@ -52,6 +52,9 @@ const IN_FLIGHT_MAX: usize = 16;
 /// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
 const ASSURED_BYTES: usize = 4 << 10;
 
+/// One flush appends no more of a snapshot once it has appended this much, since making it keeps the lane from all else.
+const SNAPSHOT_BYTES_PER_FLUSH: usize = 512 << 10;
+
 /// A commit fetches so many topics from memory at a time.
 const TOPICS_PREFETCHED: usize = 8;
 
@@ -133,7 +136,7 @@ impl Writer {
     /// Adds a change to the next commit.
     pub fn record(&mut self, ledger: LedgerId, record: &Record, now: Now) {
         let snapshot = self.commit.as_ref().and_then(|commit| commit.unfinished.as_ref());
-        if snapshot.is_none_or(|snapshot| snapshot.has_reached(ledger)) {
+        if snapshot.is_none_or(|snapshot| snapshot.needs(ledger, record)) {
             record.write(ledger, &mut self.records);
         }
         self.commit_at.get_or_insert_with(|| now.time + self.delay);
@@ -193,7 +196,7 @@ impl Writer {
     #[inline]
     pub fn prefetch_for_confirmation(&self) {
         if self.in_flight > 0 {
-            prefetch_end(self.chain.links());
+            self.chain.links().prefetch_newest();
             prefetch_back(&self.unconfirmed);
         }
     }
@@ -279,7 +282,7 @@ impl Writer {
         {
             self.begin_commit(table, cx);
         }
-        let mut answers = 0;
+        let (mut answers, mut appended) = (0, 0);
         while let Some(mut commit) = self.commit.take() {
             self.make_more(&mut commit, table, cx.shared.tuning.state_entry_bytes.max(1));
             let Some(bytes) = self.make_room(shard, commit.bytes.len() - commit.appended, cx.shared) else {
@@ -291,7 +294,13 @@ impl Writer {
                 answers = commit.answers;
                 cx.shared.commit_buffers.give_back(commit.bytes);
             } else {
+                appended += bytes;
+                // The confirmation of what it has appended brings the next flush.
+                let must_pause = commit.unfinished.is_some() && appended >= SNAPSHOT_BYTES_PER_FLUSH;
                 self.commit = Some(commit);
+                if must_pause {
+                    return;
+                }
             }
         }
         if self.commit_at.is_none() {

@@ -49,6 +49,27 @@ pub enum DeviceRecord {
     DueWill(SessionName, Option<Box<DueWill>>),
 }
 
+impl DeviceRecord {
+    /// The session that it changes, if any.
+    pub(crate) fn session(&self) -> Option<&SessionName> {
+        match self {
+            Self::Session(name, _)
+            | Self::Called(name, _)
+            | Self::Warrant(name, _)
+            | Self::Filters(name, ..)
+            | Self::Began(name, _)
+            | Self::DueWill(name, _) => Some(name),
+            Self::LastEpoch(_)
+            | Self::Joined { .. }
+            | Self::Left(_)
+            | Self::Guest(..)
+            | Self::Retained(..)
+            | Self::Clock(_)
+            | Self::ShareBegan(..) => None,
+        }
+    }
+}
+
 /// A will that is to be published. It outlasts later connections, and the session's end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DueWill {

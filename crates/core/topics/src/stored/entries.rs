@@ -46,6 +46,9 @@ pub enum EntriesRecord {
     NextIndex(u64),
     /// A batch before the checkpoint, from an idempotent producer of Kafka's.
     Batch(SavedBatch),
+    /// The shard's topics were last gathered from a broken state in this era. It is written about the first topic, and
+    /// outlives it.
+    SalvagedIn(u16),
 }
 
 /// A batch, with its [series](message::Series).

@@ -31,12 +31,27 @@ pub struct Commit {
     pub topic: TopicName,
     /// Which of the topics that have had that name. There is none until its shard has it.
     pub ordinal: Option<u64>,
-    /// The index of the next message that the group wants.
+    /// The index of the next message that the group wants, or [`Self::NO_INDEX`].
     pub index: u64,
     /// What the application has stored with it.
     pub metadata: SmolStr,
     /// It orders the group's commits.
     pub serial: Serial,
+}
+
+impl Commit {
+    /// The group has been assigned the partition and has committed nothing there, so all of it is held.
+    pub const NO_INDEX: u64 = u64::MAX;
+
+    /// The offset that the group is told, if it has one.
+    pub fn offset(&self) -> Option<u64> {
+        (self.index != Self::NO_INDEX).then_some(self.index)
+    }
+
+    /// The index from which its subscription holds the messages.
+    pub fn held_from(&self) -> u64 {
+        self.offset().unwrap_or(0)
+    }
 }
 
 /// A group between two rebalances.

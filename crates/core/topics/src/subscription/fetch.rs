@@ -32,6 +32,8 @@ const TIMES_ARRIVED: u64 = 3;
 const TIMES_READ_BYTES_MAX: u32 = 4;
 /// A subscription that takes longer to use up a read loses little by waiting for the next.
 const QUICK_USE: Duration = Duration::from_millis(100);
+/// This has passed when the lane next reads its clock.
+const NEXT_TURN: Duration = Duration::from_micros(1);
 
 #[derive(Debug, Default)]
 pub struct Fetcher {
@@ -133,6 +135,10 @@ impl Fetcher {
         } else {
             (Class::Tail, round.cx.shared.tuning.read_budget_bytes)
         };
+        if is_backlog && !round.has_turn_for(id, &span) {
+            self.waiting_since = None;
+            return;
+        }
         if self.waits_for_budget(class, budget, round.cx.shared, round.cx.now.time) {
             probe::reached("dispatch: a read waits for the budget");
             round.wake_after(READ_BUDGET_POLL);
@@ -150,6 +156,7 @@ impl Fetcher {
             if entries < wanted {
                 span = span_of(round, offsets.start..offsets.start + entries, span.bytes_max);
             }
+            round.use_turn(id, &span);
         }
         let cx = &mut *round.cx;
         self.last_start = Some(offsets.start);
@@ -371,6 +378,14 @@ impl Fetcher {
             ahead.pass(offsets.start, round.reads, round.cx);
             if took > Some(QUICK_USE) {
                 ahead.flatten();
+            }
+        }
+        if let Some(entries) = self.ahead.as_ref().and_then(|ahead| ahead.arrived_with(offsets.start)) {
+            let weight = weight(entries, round.mean_bytes(offsets.start));
+            if !round.cx.shared.background.may_hand_over(round.cx.now.time, weight) {
+                probe::reached("dispatch: a read ahead waits for the next turn");
+                round.wake_after(NEXT_TURN);
+                return false;
             }
         }
         if self.take_from_ahead(offsets.start, round) {

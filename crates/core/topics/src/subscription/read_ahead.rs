@@ -98,6 +98,9 @@ impl ReadAhead {
             let entries = round.cx.shared.background.slice(self.waiting.as_ref(), wanted, mean_bytes);
             // The next read begins where this one should end, so sizes that differ a little must not cut it short.
             let span = round.span(gap.start..gap.start + entries, read_bytes.saturating_mul(2));
+            if !round.has_turn_for(id, &span) {
+                break;
+            }
             let offsets = gap.start..gap.start + (span.entries.end - span.entries.start);
             let weight = READ_WEIGHT + weight(offsets.end - offsets.start, mean_bytes);
             let admission = round.enter_background(self.waiting.take(), weight);
@@ -106,6 +109,7 @@ impl ReadAhead {
                 return;
             }
             probe::reached("dispatch: reads ahead");
+            round.use_turn(id, &span);
             let reserved = reservation(&span, mean_bytes);
             round.cx.shared.reserve_for_read(reserved);
             let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
@@ -156,9 +160,17 @@ impl ReadAhead {
         first.is_some_and(|read| read.span.ledger == ledger && read.offset < start)
     }
 
+    /// How many entries have come with the one at `offset`, if that has.
+    pub fn arrived_with(&self, offset: Offset) -> Option<u64> {
+        let part =
+            self.parts.front().filter(|part| part.offsets.contains(&offset) && part.read().is_none())?;
+        Some(part.offsets.end - part.offsets.start)
+    }
+
     /// Hands over the entries that have come with the one at `offset`. They stay charged to the read budget.
     pub fn take(&mut self, offset: Offset) -> Option<Window> {
-        let part = self.parts.pop_front_if(|part| part.offsets.contains(&offset) && part.read().is_none())?;
+        self.arrived_with(offset)?;
+        let part = self.parts.pop_front()?;
         let Stage::Arrived { entries, .. } = part.stage else { unreachable!("it has no read in flight") };
         Some(entries)
     }

@@ -16,8 +16,9 @@ use crate::feed::FeedPartition;
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
-use crate::shared::{Admission, BacklogRead, Context};
+use crate::shared::{Admission, BacklogRead, Context, FEED_TURN_POLL};
 use crate::shelf::Shelves;
+use crate::stored::SubscriptionId;
 
 /// What a subscription may use during a round, and what the round has to report.
 pub struct Round<'a, 'b, L: Log, E: Events> {
@@ -109,6 +110,32 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
             weight,
         };
         self.cx.shared.background.enter(self.cx.now.time, earlier, &read)
+    }
+
+    /// Whether the subscription may read this span of its backlog now. If it is a feed's, and the span is only in the bucket,
+    /// it may have to wait for its turn. Another round then asks again.
+    pub fn has_turn_for(&mut self, id: SubscriptionId, span: &Span) -> bool {
+        let closed = self.cx.log.closed();
+        let place = self.feed.and_then(|_| ledger::volume::place_in(closed, span.generation));
+        let Some(record) = place.map(|place| &closed[place]).filter(|record| !record.is_on_disks()) else {
+            return true;
+        };
+        let (now, reader) = (self.cx.now.time, (self.shard, self.ledger, id));
+        let has_turn =
+            self.cx.shared.feed_turns.ask(now, reader, self.name.namespace(), || record.held_by_a_feed());
+        if !has_turn {
+            probe::reached("feed: waits for its turn at the bucket");
+            self.wake_after(FEED_TURN_POLL);
+        }
+        has_turn
+    }
+
+    /// Counts a read of the subscription's backlog against its turn, if it has one.
+    pub fn use_turn(&mut self, id: SubscriptionId, span: &Span) {
+        if let Some(feed) = self.feed {
+            let bytes = (span.entries.end - span.entries.start) * feed.mean_bytes();
+            self.cx.shared.feed_turns.note_read((self.shard, self.ledger, id), bytes);
+        }
     }
 
     /// About the size of the entries around `offset`, once they have been read.

@@ -80,6 +80,8 @@ struct ByIndex {
 pub enum Seeker {
     /// A reader, with the id of its request.
     Reader(Address, u64),
+    /// The same, if the topic is to begin at what is found.
+    Deleter(Address, u64),
     /// The home of a consumer group, with the index that is looked for.
     Group(Box<Follow>, u64),
 }

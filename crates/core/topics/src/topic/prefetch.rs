@@ -2,7 +2,7 @@
 
 use super::Topic;
 use crate::deduplication::NameId;
-use crate::prefetch::{Pass, prefetch, prefetch_end};
+use crate::prefetch::{Pass, prefetch};
 use crate::stored::SubscriptionId;
 use crate::subscription::Subscription;
 
@@ -38,11 +38,11 @@ impl Topic {
     /// The same for a feed's, which has no producer.
     #[inline(always)]
     pub fn prefetch_for_delivery(&self, pass: Pass) {
-        self.prefetch_whole(pass);
+        self.prefetch_whole(pass, Subscription::prefetch_busy);
         match pass {
             Pass::Parties => self.entries.tail.prefetch_newest(),
             Pass::Details => self.first_subscriptions().for_each(Subscription::prefetch_details),
-            Pass::Shard | Pass::Lists | Pass::Topic => {}
+            Pass::Shard | Pass::Lists | Pass::Topic | Pass::Leaves => {}
         }
     }
 
@@ -50,7 +50,7 @@ impl Topic {
     #[inline(always)]
     pub fn prefetch_for_ack(&self, pass: Pass, id: SubscriptionId) {
         match pass {
-            Pass::Shard | Pass::Lists => {}
+            Pass::Shard | Pass::Lists | Pass::Leaves => {}
             Pass::Topic => {
                 prefetch(&self.subscriptions);
                 prefetch(&self.entries.chain);
@@ -58,11 +58,8 @@ impl Topic {
                 prefetch(&self.producers.intake);
             }
             Pass::Parties => {
-                prefetch_end(self.entries.chain.links());
-                self.subscriptions
-                    .likely_with_id(id)
-                    .into_iter()
-                    .for_each(|subscription| prefetch(subscription));
+                self.entries.chain.links().prefetch_newest();
+                self.subscriptions.likely_with_id(id).into_iter().for_each(Subscription::prefetch_busy);
             }
             Pass::Details => {
                 self.subscriptions.likely_with_id(id).into_iter().for_each(Subscription::prefetch_details)
@@ -72,13 +69,16 @@ impl Topic {
 
     #[inline(always)]
     pub fn prefetch_for_commit(&self, pass: Pass) {
-        self.prefetch_whole(pass);
+        self.prefetch_whole(pass, Subscription::prefetch_saved);
+        if pass == Pass::Parties {
+            self.entries.timeline.prefetch_saved();
+        }
         self.producers.names.prefetch_changed(pass);
     }
 
     /// For housekeeping, or a snapshot.
     pub fn prefetch_for_review(&self, pass: Pass) {
-        self.prefetch_whole(pass);
+        self.prefetch_whole(pass, |subscription| prefetch(subscription));
         if pass == Pass::Parties {
             prefetch(self.name.as_str().as_ptr());
             self.entries.timeline.prefetch_all();
@@ -88,17 +88,17 @@ impl Topic {
     }
 
     #[inline(always)]
-    fn prefetch_whole(&self, pass: Pass) {
+    fn prefetch_whole(&self, pass: Pass, prefetch_subscription: impl Fn(&Subscription)) {
         if pass == Pass::Topic {
             prefetch(self);
         } else if pass == Pass::Parties {
-            prefetch_end(self.entries.chain.links());
+            self.entries.chain.links().prefetch_newest();
             self.entries.timeline.prefetch_newest();
             self.sizes.prefetch_newest();
             if let Some(source) = &self.source {
                 prefetch(&**source);
             }
-            self.first_subscriptions().for_each(|subscription| prefetch(subscription));
+            self.first_subscriptions().for_each(prefetch_subscription);
         }
     }
 

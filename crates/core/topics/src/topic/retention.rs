@@ -70,7 +70,9 @@ impl Topic {
             return self.end_leaving(cursor, limit);
         }
         let links = self.entries.chain.links();
-        let links = &links[links.partition_point(|link| link.end <= cursor.floor())..];
+        let links = Vec::from_iter(
+            links.within(links.partition_point(|link| link.end <= cursor.floor())..links.len()),
+        );
         // A ledger's bytes include the chunks of messages that were never finished, and a chunked message's size is only
         // its producer's word. So where there are chunks, the ledgers and the sizes must both reach the limit.
         let has_chunks = self.producers.uploads.is_some();
@@ -191,12 +193,12 @@ impl Topic {
 /// The end of the ledgers that could go, but for the chunks in them of messages that end later.
 pub fn unwanted_end(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let unwanted = unwanted_links(topic, retention, released(topic, retention, now), now);
-    topic.entries.chain.links()[..unwanted].last().map_or(0, |link| link.end)
+    unwanted.checked_sub(1).map_or(0, |last| topic.entries.chain.links().at(last).end)
 }
 
 fn unwanted_links(topic: &Topic, retention: Retention, released: Offset, now: WallTime) -> usize {
     let mut left = topic.entries.chain.bytes_from(0);
-    let may_go = |link: &&Link| {
+    let may_go = |link: &Link| {
         left -= link.bytes;
         let age = now.0.saturating_sub(link.newest.0) / 1000;
         let unwanted = retention.age_seconds.is_some_and(|limit| age >= limit)

@@ -20,6 +20,9 @@ use crate::shelf::Chains;
 use crate::stored::Pointer;
 use crate::subscription::Subscription;
 
+/// A walk over many topics fetches so many from memory at a time.
+const TOPICS_PREFETCHED: usize = 8;
+
 /// A shard's topics. Their ledger ids count from 1, without gaps.
 #[derive(Debug, Default)]
 pub struct Table {
@@ -30,6 +33,7 @@ pub struct Table {
     free: BTreeSet<LedgerId>,
     /// The live topics that are feeds' partitions.
     feeds: BTreeSet<LedgerId>,
+    feeds_made: u32,
     /// An attach asks for its topic again at every step, and each search would miss the cache a few times.
     last_found: Cell<Option<LedgerId>>,
     /// The highest ordinal, once this owner has created a topic.
@@ -76,10 +80,16 @@ impl Table {
 
     /// Says that a topic's entries are pointers.
     pub fn make_feed(&mut self, ledger: LedgerId) {
+        self.feeds_made = self.feeds_made.wrapping_add(1);
         self[ledger].feed.get_or_insert_default();
         if self[ledger].life == Life::Live {
             self.feeds.insert(ledger);
         }
+    }
+
+    /// A count that changes whenever a topic becomes a feed's partition.
+    pub fn feeds_made(&self) -> u32 {
+        self.feeds_made
     }
 
     /// The live topics whose names a feed's partition covers.
@@ -125,6 +135,18 @@ impl Table {
         self.topics.first()?.limits_seen
     }
 
+    /// The [era](crate::entries::Indices) in which ordinals and names may last have been lost, or zero.
+    pub fn salvaged_in(&self) -> u16 {
+        self.topics.first().map_or(0, |first| first.salvaged_in)
+    }
+
+    pub fn note_salvage(&mut self, era: u16) {
+        if self.topics.is_empty() {
+            self.add_vacant();
+        }
+        self.topics[0].salvaged_in = era;
+    }
+
     pub fn len(&self) -> usize {
         self.topics.len()
     }
@@ -149,9 +171,17 @@ impl Table {
         }
     }
 
+    /// Asks for all that a round of dispatch reads of the first few of these topics, and returns how many those are.
+    pub fn prefetch_deliveries(&self, ledgers: &[LedgerId]) -> usize {
+        let first = &ledgers[..ledgers.len().min(TOPICS_PREFETCHED)];
+        for pass in Pass::ALL {
+            first.iter().for_each(|&ledger| self[ledger].prefetch_for_delivery(pass));
+        }
+        first.len()
+    }
+
     /// Call it at each topic of a walk over all of them. Now and then it asks for the next few, with their names.
     pub fn prefetch_for_walk(&self, at: LedgerId) {
-        const TOPICS_PREFETCHED: usize = 8;
         let index = at.0 as usize - 1;
         if index.is_multiple_of(TOPICS_PREFETCHED) {
             for pass in Pass::ALL {

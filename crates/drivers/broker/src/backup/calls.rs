@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lane::beat::{Cuts, Step};
-use ledger::{BrokerRecord, Key, Revision, WallTime};
+use ledger::{BrokerRecord, GenerationId, Key, Revision, ShardId, WallTime};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::call::{self, Connection, Request, StatusCode};
@@ -15,6 +15,7 @@ use transport::status::axum::routing::post;
 use super::station::Station;
 
 const BEAT_PATH: &str = "/beat";
+const FAR_PATH: &str = "/beat/far";
 /// The lanes have given a beat up long before this.
 const STEP_PATIENCE: Duration = Duration::from_secs(2);
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
@@ -31,6 +32,17 @@ pub enum Call {
     Enclosed(Vec<(Key, u64)>),
 }
 
+/// A call about far points.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FarCall {
+    /// See [`Step::Far`].
+    Lacking(u64),
+    /// The newest was cut at this time.
+    Written(WallTime),
+}
+
+type FarAnswer = Vec<(ShardId, GenerationId)>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Answer {
     /// The revision at which a hand-over began, if this broker had stopped serving for it before the call.
@@ -40,12 +52,28 @@ pub struct Answer {
 }
 
 pub fn router(station: Arc<Station>) -> Router {
+    let far_station = station.clone();
+    let serve_far = async move |body: Bytes| {
+        let call = transport::json::decode(body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let answer = answer_far(&far_station, call).await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        Ok::<_, StatusCode>(transport::json::encode(&answer))
+    };
     let serve = async move |body: Bytes| {
         let call = transport::json::decode(body).map_err(|_| StatusCode::BAD_REQUEST)?;
         let answer = answer(&station, call).await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         Ok::<_, StatusCode>(ledger::contents::encode(&answer).bytes)
     };
-    Router::new().route(BEAT_PATH, post(serve))
+    Router::new().route(BEAT_PATH, post(serve)).route(FAR_PATH, post(serve_far))
+}
+
+async fn answer_far(station: &Station, call: FarCall) -> Option<FarAnswer> {
+    match call {
+        FarCall::Lacking(beat) => Some(station.step(Step::Far(beat)).await?.first_not_far),
+        FarCall::Written(time) => {
+            station.note_far_point(time);
+            Some(Vec::new())
+        }
+    }
 }
 
 async fn answer(station: &Station, call: Call) -> Option<Answer> {
@@ -85,9 +113,17 @@ impl Line {
 
     pub async fn ask(&mut self, call: &Call) -> Option<Answer> {
         let patience = if matches!(call, Call::Fetch(..)) { FETCH_PATIENCE } else { STEP_PATIENCE };
-        let sent = self.0.send(Request::post(BEAT_PATH), transport::json::encode(call), usize::MAX);
-        let body = timeout(patience, sent).await.ok()?.and_then(call::success).ok()?;
-        ledger::contents::decode(&body).ok()
+        ledger::contents::decode(&self.post(BEAT_PATH, transport::json::encode(call), patience).await?).ok()
+    }
+
+    pub async fn ask_far(&mut self, call: FarCall) -> Option<FarAnswer> {
+        transport::json::decode(self.post(FAR_PATH, transport::json::encode(&call), STEP_PATIENCE).await?)
+            .ok()
+    }
+
+    async fn post(&mut self, path: &str, body: String, patience: Duration) -> Option<Bytes> {
+        let sent = self.0.send(Request::post(path), body, usize::MAX);
+        timeout(patience, sent).await.ok()?.and_then(call::success).ok()
     }
 }
 

@@ -3,6 +3,7 @@
 mod calls;
 mod examination;
 mod keeper;
+mod mandate;
 mod site;
 mod station;
 
@@ -36,7 +37,13 @@ pub async fn start(
 ) -> Result<(), Error> {
     let open = || config.bucket.as_ref().map(Bucket::open).transpose();
     let ack_delay = Duration::from_millis(config.ack_delay_millis);
-    let lookout = Lookout { etcd: control.clone(), bucket: open()?, station: station.clone(), ack_delay };
+    let lookout = Lookout {
+        etcd: control.clone(),
+        bucket: open()?,
+        station: station.clone(),
+        ack_delay,
+        identity: Default::default(),
+    };
     lookout.look_first().await?;
     // The keeper has connections of its own, to etcd too, so that no claim or roll waits for its reads and writes.
     if let Some((thread, bucket)) = thread.zip(open()?) {
@@ -46,6 +53,7 @@ pub async fn start(
                 let etcd = config.etcd.connect(Some(cluster)).await?;
                 Ok(tokio::select! {
                     never = keeper::keep_for_ever(&config, etcd.clone(), bucket.clone(), station.clone()) => never,
+                    never = etcd.stay_near(false), if !config.home().is_everywhere() => never,
                     never = examination::serve(&station, &etcd, &bucket) => never,
                 })
             };

@@ -5,13 +5,13 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use backup::succession;
 use bucket::Bucket;
 use futures_util::{StreamExt, stream};
-use ledger::{Revision, Versioned, WallTime};
+use ledger::{Revision, Time, Versioned, WallTime};
 use metadata::backup::site::{self, Site};
 use metadata::{Client, place};
 use tokio::time::{sleep, timeout};
@@ -40,6 +40,8 @@ pub struct Lookout {
     pub bucket: Option<Bucket>,
     pub station: Arc<Station>,
     pub ack_delay: Duration,
+    /// The bucket's identity, once etcd has told it. A mandate must outlast etcd.
+    pub identity: OnceLock<u64>,
 }
 
 impl Lookout {
@@ -133,20 +135,41 @@ impl Lookout {
         tokio::select! {
             ended = in_etcd => ended,
             never = self.clear_put_back_for_ever() => match never {},
+            never = self.petition_for_ever() => match never {},
             ended = self.until_marked() => ended,
         }
+    }
+
+    async fn petition_for_ever(&self) -> Infallible {
+        let Some(far) = &self.station.far else { return std::future::pending().await };
+        far.petition_for_ever(self.etcd.settings().id, self.station.lanes()).await
+    }
+
+    /// Renews the mandate after a look that has found no marker, unless the bucket is another than the cluster's.
+    async fn renew_mandate(&self, bucket: &Bucket, asked: Time) -> Result<(), backup::Error> {
+        let Some(far) = &self.station.far else { return Ok(()) };
+        let recorded = match self.identity.get() {
+            Some(&known) => Some(known),
+            None => metadata::bucket::identity(&self.etcd).await?,
+        };
+        if let Some(recorded) = recorded {
+            pack::identity::confirm(bucket, self.etcd.settings().id, *self.identity.get_or_init(|| recorded))
+                .await?;
+        }
+        far.on_unmarked_bucket(asked, self.station.lanes());
+        Ok(())
     }
 
     /// etcd may know of neither, if the whole cluster has been put back.
     async fn find_any_marker(&self) -> Result<Option<Site>, backup::Error> {
         let Some(bucket) = &self.bucket else { return Ok(None) };
-        let cluster = self.etcd.settings().id;
+        let (cluster, asked) = (self.etcd.settings().id, super::mandate::now());
         let found =
             tokio::join!(succession::promotion(bucket, cluster), succession::hand_over(bucket, cluster));
         match found {
             (Ok(Some(promotion)), _) => Ok(Some(Site::Superseded(promotion.successor))),
             (_, Ok(Some(last))) => Ok(Some(Site::HandedOver(last))),
-            (Ok(None), Ok(None)) => Ok(None),
+            (Ok(None), Ok(None)) => self.renew_mandate(bucket, asked).await.map(|()| None),
             (Err(cause), _) => {
                 tracing::warn!(%cause, "a promotion of another site would go unnoticed");
                 Err(cause)
@@ -216,7 +239,9 @@ pub fn refuse_changes_while_sealed(routes: Router, station: Arc<Station>) -> Rou
     routes.layer(middleware::from_fn(move |request: Request, next: Next| {
         let (station, may_change) = (station.clone(), request.method() != Method::GET);
         async move {
-            let is_refused = || may_change && station.state().seal.is_some();
+            // Without a mandate even a reading may be of a history that has been replaced.
+            let lacks_mandate = || station.far.as_ref().is_some_and(|far| far.lacks_mandate());
+            let is_refused = || lacks_mandate() || (may_change && station.state().seal.is_some());
             let answer = if is_refused() { None } else { Some(next.run(request).await) };
             answer.filter(|_| !is_refused()).unwrap_or_else(|| {
                 let reason = match station.state().seal {

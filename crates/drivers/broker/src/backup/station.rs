@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lane::Input;
 use lane::beat::{Cuts, Step};
@@ -10,6 +10,7 @@ use ledger::{Key, Revision, WallTime};
 use transport::Clock;
 use transport::status::Metrics;
 
+use super::mandate::Far;
 use crate::clock_check::ClockCheck;
 use crate::handle::LaneHandle;
 
@@ -19,6 +20,8 @@ pub struct Station {
     pub lanes: OnceLock<Vec<LaneHandle>>,
     /// Likewise.
     pub clock_check: OnceLock<Arc<ClockCheck>>,
+    /// Present if the cluster has a far rack.
+    pub far: Option<Far>,
     pub examination_wanted: tokio::sync::Notify,
     state: Mutex<State>,
 }
@@ -31,12 +34,26 @@ pub struct State {
     pub seal: Option<(Revision, Instant)>,
     /// The time of the newest restore point, as the keeper last told it, or else etcd, and when that was first heard.
     pub backed_up: Option<(WallTime, Instant)>,
+    /// The same for the newest far point.
+    far_point: Option<(WallTime, Instant)>,
     /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
     pub examining: Option<u64>,
     pub examined: Option<(u64, Result<backup::Findings, String>)>,
 }
 
 impl Station {
+    pub fn new(config: &crate::Config) -> Self {
+        Self { far: Far::of(config), ..Self::default() }
+    }
+
+    pub fn lanes(&self) -> &[LaneHandle] {
+        self.lanes.get().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn note_far_point(&self, time: WallTime) {
+        self.state().far_point = Some((time, Instant::now()));
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
     }
@@ -67,10 +84,21 @@ impl Station {
 
     pub fn export(&self, metrics: &mut Metrics) {
         // A point is no younger than the news of it, whatever its keeper's clock said.
-        let age = self.state().backed_up.map(|(time, heard)| {
-            (Clock::start().now().wall.0.saturating_sub(time.0) / 1000).max(heard.elapsed().as_secs())
-        });
+        let age = |(time, heard): (WallTime, Instant)| {
+            Duration::from_millis(Clock::start().now().wall.0.saturating_sub(time.0)).max(heard.elapsed())
+        };
+        let state = self.state();
         let help = "How much would be lost with the whole site; 0 without a bucket";
-        metrics.gauge("broker_restore_point_age_seconds", help, age.unwrap_or(0));
+        metrics.gauge(
+            "broker_restore_point_age_seconds",
+            help,
+            state.backed_up.map_or(0, |it| age(it).as_secs()),
+        );
+        let newest = [state.far_point, state.backed_up].into_iter().flatten().map(age).min();
+        metrics.table(
+            "ledgerline_broker_far_point_age_seconds",
+            "No more than this would be lost with all racks but the far one; 0 without a `far_rack`",
+            [(Arc::default(), newest.filter(|_| self.far.is_some()).map_or(0.0, |age| age.as_secs_f64()))],
+        );
     }
 }

@@ -137,7 +137,7 @@ fn check_keys(role: Role, mut config: Table) -> Result<()> {
     match role {
         Role::Meta => interpret::<etcd_supervisor::Config>(config).map(drop),
         Role::Storage => interpret::<storage_node::Config>(config).map(drop),
-        Role::Broker => interpret::<broker::Config>(config).map(drop),
+        Role::Broker => Ok(interpret::<broker::Config>(config)?.check_regions()?),
         Role::Gateway => interpret::<gateway::Config>(config).map(drop),
     }
 }

@@ -6,10 +6,12 @@ mod gateways;
 mod hand_over;
 mod init;
 mod layout;
+mod promote;
 mod rebuild;
 mod restore;
 mod selection;
 mod status;
+mod successor;
 mod surveyed;
 mod up;
 mod upgrade;
@@ -44,6 +46,8 @@ pub enum Command {
     RebuildMetadata(rebuild::Args),
     /// Fill a new cluster from a bucket's backup: after the loss of a site, after a hand-over, or as a rehearsal.
     Restore(restore::Args),
+    /// After the loss of home: fill a new cluster from the far rack and the bucket, with only the last seconds lost.
+    Promote(promote::Args),
     /// Stop for good, once the bucket has everything, so that another site can go on with nothing lost.
     HandOver(hand_over::Args),
     /// After more was lost, of disks or of etcd, than the cluster can survive: give up what is gone, and go on.
@@ -63,6 +67,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
         Command::RebuildMetadata(args) => rebuild::run(&args),
         Command::Restore(args) => restore::run(&args),
+        Command::Promote(args) => promote::run(&args),
         Command::HandOver(args) => hand_over::run(&args),
         Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }

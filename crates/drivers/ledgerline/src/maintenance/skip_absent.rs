@@ -32,7 +32,7 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.yes {
             bail!("nothing was changed; if those nodes cannot be brought back, run this again with --yes");
         }
-        ensure!(roll_call::skip_absent(&etcd.despite_curfew(), &roll).await?, "the roll call has moved on; run this again");
+        ensure!(roll_call::skip_absent(&etcd.despite_freeze(), &roll).await?, "the roll call has moved on; run this again");
         println!(
             "The cluster no longer waits for them, but a shard that had a seat on one may. Declare the nodes that \
              are gone for good with `ledgerline storage forget`."

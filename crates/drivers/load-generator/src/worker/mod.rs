@@ -162,8 +162,9 @@ impl<'a> Worker<'a> {
         for due in self.taken.drain(..) {
             self.recorder.sent(due, flushed);
         }
-        if self.next_send().is_some_and(|due| due < self.now + BEAT) {
-            std::thread::sleep(std::time::Duration::from_nanos((self.now + BEAT).saturating_sub(flushed)));
+        let next_turn = self.now + BEAT.max(self.shared.workload.gather_ms * MILLISECOND);
+        if self.next_send().is_some_and(|due| due < next_turn) {
+            std::thread::sleep(std::time::Duration::from_nanos(next_turn.saturating_sub(flushed)));
         }
         Ok(())
     }

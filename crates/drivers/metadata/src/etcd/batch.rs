@@ -7,6 +7,9 @@
 //! about a topic reads the roll call and its namespace's records, which would be most of etcd's work in a crowd of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use etcd_client::{Compare, CompareOp, TxnOp, TxnOpResponse, TxnResponse};
 use ledger::{ClusterSettings, Revision};
@@ -20,8 +23,34 @@ use crate::{Error, Fatal, key};
 const OPS_MAX: usize = 128;
 /// Well under etcd's default limit of 1.5 MiB.
 const BYTES_MAX: usize = 1 << 20;
-/// etcd builds a whole answer in memory, and an old shard's closed generations take megabytes.
-const LONG_LISTS_MAX: usize = 8;
+/// etcd builds a whole answer in memory, and an old shard's closed generations take megabytes. So a batch has the fewest
+/// long lists, unless those that were read lately were so short that more of them fit into [`BYTES_MAX`].
+const LONG_LISTS: RangeInclusive<usize> = 8..=48;
+
+/// The bytes of the longest list that a client has read lately. Zero until it has read one.
+#[derive(Debug, Default)]
+pub struct ListBytes(AtomicUsize);
+
+impl ListBytes {
+    /// An earlier length is forgotten by a quarter at each batch.
+    pub fn note(&self, batch: &Batch, outcomes: &[Outcome]) {
+        let lists = batch.txns.iter().zip(outcomes).filter(|(txn, _)| long_lists(txn) > 0);
+        let bytes = |(_, outcome): (_, &Outcome)| {
+            outcome.reads.iter().flatten().map(|item| item.key.len() + item.value.len()).sum::<usize>()
+        };
+        if let Some(longest) = lists.map(bytes).max() {
+            self.0.store(longest.max(self.0.load(Relaxed) / 4 * 3).max(1), Relaxed);
+        }
+    }
+
+    /// An empty batch with room for as many lists as that allows.
+    pub fn batch(&self) -> Batch {
+        Batch {
+            long_lists_that_fit: BYTES_MAX.checked_div(self.0.load(Relaxed)).unwrap_or(0),
+            ..Batch::default()
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Batch {
@@ -32,6 +61,7 @@ pub struct Batch {
     largest_child: usize,
     bytes: usize,
     long_lists: usize,
+    long_lists_that_fit: usize,
     written: BTreeSet<String>,
     guarded: BTreeSet<String>,
     leased: bool,
@@ -44,7 +74,8 @@ impl Batch {
         let clock_op = 1;
         let fits = clock_op + self.ops + ops + self.largest_child.max(child) <= OPS_MAX
             && self.bytes + txn.bytes() <= BYTES_MAX
-            && self.long_lists + long_lists(txn) <= LONG_LISTS_MAX;
+            && self.long_lists + long_lists(txn)
+                <= self.long_lists_that_fit.clamp(*LONG_LISTS.start(), *LONG_LISTS.end());
         // etcd judges every guard before it runs any operation, and refuses two writes of one key.
         let writes_clash = txn.written_keys().any(|key| self.written.contains(key));
         let guards_clash = txn.written_keys().any(|key| self.guarded.contains(key))
@@ -181,6 +212,7 @@ mod tests {
     use ledger::ShardId;
 
     use super::*;
+    use crate::kv::Item;
 
     #[test]
     fn what_many_transactions_read_takes_room_only_once() {
@@ -194,14 +226,32 @@ mod tests {
         assert_eq!(batch.txns().len(), OPS_MAX - 3);
     }
 
-    #[test]
-    fn the_histories_of_many_shards_are_not_read_in_one_answer() {
-        let mut batch = Batch::default();
+    /// As many lists of shards' histories as a batch takes.
+    fn histories(lengths: &ListBytes) -> Batch {
+        let mut batch = lengths.batch();
         for txn in (0..100).map(|shard| Txn::of([Op::List(key::closed_of(ShardId(shard)))])) {
             if batch.has_room_for(&txn) {
                 batch.push(txn);
             }
         }
-        assert_eq!(batch.txns().len(), 8);
+        batch
+    }
+
+    #[test]
+    fn the_histories_of_many_shards_are_not_read_in_one_answer_unless_the_last_were_short() {
+        let lengths = ListBytes::default();
+        assert_eq!(histories(&lengths).txns().len(), 8);
+        for (bytes, lists) in [(100, 48), (1 << 20, 8), (100, 8)] {
+            let item = Item { key: String::new(), value: vec![0; bytes], revision: Revision(1), lease: None };
+            let outcome = Outcome {
+                revision: Revision(1),
+                term: 1,
+                member: 1,
+                guards_held: true,
+                reads: vec![vec![item]],
+            };
+            lengths.note(&histories(&lengths), &[outcome]);
+            assert_eq!(histories(&lengths).txns().len(), lists);
+        }
     }
 }

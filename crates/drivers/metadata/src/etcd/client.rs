@@ -13,20 +13,22 @@ use ledger::{ClusterId, ClusterSettings, DiskId, Revision, RollCallId, StorageRe
 use metadata_core::catalogue::mirror::Mirror;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-use super::batch::Batch;
+use super::batch::{Batch, ListBytes};
 use super::endpoints::{Endpoints, Size};
-use crate::curfew::Curfew;
+use crate::freeze::CatalogueFreeze;
 use crate::kv::{Item, Op, Outcome, Store, Txn};
 use crate::{Embedded, Error, Fatal, cluster, key, roll_call};
 
 /// The length of each queue: for reads, for long lists and for writes. When one is full, its callers wait.
 const QUEUE_MAX: usize = 4096;
+/// Between regions a batch spends its time on the way, and not in etcd, so eight times as many may be under way.
 const BATCHES_IN_FLIGHT: usize = 2;
+const FAR_BATCHES_PER_BATCH: u32 = 8;
 const BATCH_SPACING: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// Requests wait for so much of a roll call, which is enough for an ordinary one. After that they fail at once.
-const CURFEW_PATIENCE: Duration = Duration::from_secs(3);
+const FREEZE_PATIENCE: Duration = Duration::from_secs(3);
 
 type Answer = oneshot::Sender<Result<Outcome, Error>>;
 
@@ -56,9 +58,10 @@ pub(super) struct Shared {
     catalogue_written: AtomicU64,
     /// The same of the records that a [`Mirror`] keeps.
     schemas_written: AtomicU64,
-    curfew: Curfew,
+    freeze: CatalogueFreeze,
     /// Since when the catalogue has been found closed.
-    curfew_since: Mutex<Option<Instant>>,
+    freeze_since: Mutex<Option<Instant>>,
+    pub spans_regions: AtomicBool,
 }
 
 impl Client {
@@ -97,8 +100,9 @@ impl Client {
             has_written: AtomicBool::new(false),
             catalogue_written: 0.into(),
             schemas_written: 0.into(),
-            curfew: Curfew::default(),
-            curfew_since: Mutex::default(),
+            freeze: CatalogueFreeze::default(),
+            freeze_since: Mutex::default(),
+            spans_regions: false.into(),
         });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
@@ -207,8 +211,8 @@ impl Client {
         persist("noting that the limits are saved", note).await
     }
 
-    /// The store without the [`Curfew`], for those who see a roll call through.
-    pub fn despite_curfew(&self) -> impl Store {
+    /// The store without the [`CatalogueFreeze`], for those who see a roll call through.
+    pub fn despite_freeze(&self) -> impl Store {
         Queues(self)
     }
 
@@ -220,14 +224,14 @@ impl Client {
 
 impl Store for Client {
     async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
-        if !self.is_copied() || !Curfew::covers(&txn) {
+        if !self.is_copied() || !CatalogueFreeze::covers(&txn) {
             return Queues(self).transact(txn).await;
         }
         let changes_catalogue = crate::copy::make_noticeable(&mut txn);
         // A deletion of what is absent makes no event, for which a mirror would then wait in vain.
         let puts_schemas = txn.then.iter().any(|op| matches!(op, Op::Put { key, .. } if Mirror::keeps(key)));
-        let outcome = self.shared.curfew.transact(&Queues(self), txn, || self.shared.await_curfew()).await?;
-        *self.shared.curfew_since.lock().expect("a panic ends the process") = None;
+        let outcome = self.shared.freeze.transact(&Queues(self), txn, || self.shared.await_freeze()).await?;
+        *self.shared.freeze_since.lock().expect("a panic ends the process") = None;
         if changes_catalogue && outcome.guards_held {
             self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
         }
@@ -281,11 +285,13 @@ pub(super) async fn read_settings(
 }
 
 async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver<(Txn, Answer)>) {
-    let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+    let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT * FAR_BATCHES_PER_BATCH as usize));
+    let list_bytes = Arc::new(ListBytes::default());
     let mut next = queue.recv().await;
     while next.is_some() {
-        let permit = in_flight.clone().acquire_owned().await;
-        let (mut batch, mut answers) = (Batch::default(), Vec::new());
+        let weight = if shared.spans_regions.load(Ordering::Relaxed) { 1 } else { FAR_BATCHES_PER_BATCH };
+        let permit = in_flight.clone().acquire_many_owned(weight).await;
+        let (mut batch, mut answers) = (list_bytes.batch(), Vec::new());
         while let Some((txn, answer)) = next.take_if(|(txn, _)| batch.has_room_for(txn)) {
             batch.push(txn);
             answers.push(answer);
@@ -293,9 +299,9 @@ async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver
         }
         // Pages gain nothing by company, and each is asked for only when the last has come.
         let has_page = batch.txns().iter().flat_map(Txn::ops).any(|op| matches!(op, Op::Page { .. }));
-        let shared = shared.clone();
+        let (shared, list_bytes) = (shared.clone(), list_bytes.clone());
         tokio::spawn(async move {
-            let outcomes = match shared.send(size, &batch).await {
+            let outcomes = match shared.send(size, &batch).await.inspect(|it| list_bytes.note(&batch, it)) {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => {
                     shared.report(&error);
@@ -317,11 +323,11 @@ async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver
 }
 
 impl Shared {
-    /// Waits a moment, unless the curfew has lasted too long. Returns whether it has waited.
-    async fn await_curfew(&self) -> bool {
+    /// Waits a moment, unless the freeze has lasted too long. Returns whether it has waited.
+    async fn await_freeze(&self) -> bool {
         let since =
-            *self.curfew_since.lock().expect("a panic ends the process").get_or_insert_with(Instant::now);
-        let is_patient = since.elapsed() < CURFEW_PATIENCE;
+            *self.freeze_since.lock().expect("a panic ends the process").get_or_insert_with(Instant::now);
+        let is_patient = since.elapsed() < FREEZE_PATIENCE;
         if is_patient {
             tokio::time::sleep(RETRY).await;
         }

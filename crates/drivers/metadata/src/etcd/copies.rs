@@ -112,13 +112,16 @@ impl Client {
         matches!(self.shared.backend, Backend::Etcd(_))
     }
 
-    /// Whether the store is known to have held something else under this key at the time of this write.
-    pub async fn contradicts(&self, key: String, write: &Write) -> Result<bool, Error> {
-        let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(false) };
+    /// Whether this write is in the store's history. `None` if the store can no longer tell.
+    pub async fn has_had(&self, key: String, write: &Write) -> Result<Option<bool>, Error> {
+        let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(None) };
+        if self.revision().await? < write.revision {
+            return Ok(Some(false));
+        }
         Ok(match endpoints.read_as_of(key, write.revision).await? {
-            Some(Event::Put(item)) => copy::write_of(item).is_ok_and(|(_, found)| found != *write),
-            Some(Event::Deleted(_)) => write.value.is_some(),
-            None => false,
+            Some(Event::Put(item)) => copy::write_of(item).ok().map(|(_, found)| found == *write),
+            Some(Event::Deleted(_)) => Some(write.value.is_none()),
+            None => None,
         })
     }
 

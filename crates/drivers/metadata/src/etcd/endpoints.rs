@@ -4,11 +4,14 @@
 //! one runs into the timeout. Whoever notices first moves everyone on to the next. A member that is slow but
 //! still talks is kept, and given more time: to move costs work, which would slow the next one too.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Channel, ConnectOptions, Identity, TlsOptions};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tonic::transport::Endpoint;
@@ -44,6 +47,8 @@ pub struct Endpoints {
     attempt: watch::Sender<usize>,
     /// The last attempt whose member was given up for its silence. The calls that still wait for that one wait in vain.
     silent_attempt: watch::Sender<Option<usize>>,
+    /// The last attempt whose member was left although it answered.
+    pub(super) left_by_choice: Mutex<Option<usize>>,
     failures_in_a_row: AtomicU32,
     /// How many times the timeout is doubled, while answers are slow.
     doublings: AtomicU32,
@@ -103,6 +108,7 @@ impl Endpoints {
             timeout: TIMEOUT,
             attempt,
             silent_attempt: watch::Sender::new(None),
+            left_by_choice: Mutex::default(),
             failures_in_a_row: 0.into(),
             doublings: 0.into(),
             heard_at: Mutex::default(),
@@ -119,7 +125,7 @@ impl Endpoints {
     }
 
     /// A client keeps the certificate that it was made with, so it is made anew after a renewal.
-    async fn member(&self, attempt: usize) -> etcd_client::Client {
+    pub(super) async fn member(&self, attempt: usize) -> etcd_client::Client {
         let in_use = || self.members.lock().expect("a panic ends the process");
         let mut members = Arc::clone(&in_use());
         if let Some((made_with, credentials)) = members.certificates.as_ref().zip(credentials::installed())
@@ -145,7 +151,7 @@ impl Endpoints {
         self.move_on(attempt, 1);
     }
 
-    fn move_on(&self, attempt: usize, members: usize) {
+    pub(super) fn move_on(&self, attempt: usize, members: usize) {
         self.attempt.send_if_modified(|current| {
             let first = *current == attempt;
             *current += if first { members } else { 0 };
@@ -155,13 +161,23 @@ impl Endpoints {
 
     /// How many places ahead the promptest other member is. A call also times out if the leader is silent, and the next
     /// member may be that one.
+    ///
+    /// One that has a leader is worth a short wait. Otherwise a client that is cut off from the leader together with its
+    /// nearest member would go back and forth between those two, and never try the third.
     async fn distance_to_a_live_member(&self, attempt: usize) -> usize {
         let ask = async |distance| {
-            _ = self.member(attempt + distance).await.status().await;
-            distance
+            let status = self.member(attempt + distance).await.status().await;
+            (distance, status.is_ok_and(|status| status.leader() != 0))
         };
-        let first = futures_util::future::select_all((1..self.len()).map(|distance| Box::pin(ask(distance))));
-        tokio::time::timeout(TIMEOUT / 3, first).await.map_or(1, |(distance, ..)| distance)
+        let answers = FuturesUnordered::from_iter((1..self.len()).map(ask));
+        let (mut answers, mut promptest) = (pin!(answers.take_until(tokio::time::sleep(TIMEOUT / 3))), None);
+        while let Some((distance, has_leader)) = answers.next().await {
+            if has_leader {
+                return distance;
+            }
+            promptest.get_or_insert(distance);
+        }
+        promptest.unwrap_or(1)
     }
 
     pub(super) async fn given_up(&self, attempt: usize) {
@@ -232,7 +248,8 @@ impl Endpoints {
             Err(_) => format!("timed out after {timeout:?}"),
         };
         tracing::debug!(member = attempt % self.len(), reason, "an etcd call failed");
-        let has_choice = has_timed_out && self.len() > 2 && self.attempt() == attempt;
+        let has_choice =
+            (has_timed_out || reason.contains("no leader")) && self.len() > 2 && self.attempt() == attempt;
         let distance = if has_choice { Box::pin(self.distance_to_a_live_member(attempt)).await } else { 1 };
         let is_first = self.attempt() == attempt;
         if is_first {

@@ -9,6 +9,7 @@ mod copies;
 mod endpoints;
 mod listing;
 mod membership;
+mod nearness;
 mod tail;
 mod watch;
 mod wire;

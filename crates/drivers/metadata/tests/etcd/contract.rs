@@ -137,7 +137,7 @@ async fn only_the_owner_trims(store: &impl Store) {
 
     assert_eq!(trim(5, 1).await, MetaReply::Done);
     let mut trimmed = closed(9);
-    trimmed.ledgers.remove(&LedgerId(1));
+    trimmed.ledgers.remove(&[LedgerId(1)]);
     assert_eq!(read().await, MetaReply::Closed(vec![trimmed, closed(10)]));
 
     assert_eq!([trim(5, 2).await, trim(5, 2).await], [MetaReply::Done, MetaReply::Done]);

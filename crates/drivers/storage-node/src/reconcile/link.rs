@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use ledger::protocol::{self, Class, Hello, Read, Reply, Request};
+use ledger::protocol::{self, Class, Hello, Reply, Request};
 use ledger::{ClusterId, NodeName};
 use storage_engine::reconciler::Input;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -42,8 +42,8 @@ impl Link {
         !self.0.is_closed()
     }
 
-    pub fn send(&self, reads: Vec<Read>) {
-        let _ = self.0.try_send(Request::Read(reads));
+    pub fn send(&self, request: Request) {
+        let _ = self.0.try_send(request);
     }
 }
 
@@ -87,10 +87,11 @@ async fn receive(
         let mut consumed = 0;
         while let Some((reply, length)) = protocol::decode(&buffer[consumed..]).map_err(io::Error::other)? {
             consumed += length;
-            if let Reply::Read(results) = reply {
-                let _ = inputs.send(Input::Read(results));
-            } else if let Reply::Unwelcome(reason) = reply {
-                return Err(io::Error::other(reason));
+            match reply {
+                Reply::Read(results) => _ = inputs.send(Input::Read(results)),
+                Reply::Scanned(answer) => _ = inputs.send(Input::Scanned(answer)),
+                Reply::Unwelcome(reason) => return Err(io::Error::other(reason)),
+                _ => {}
             }
         }
         buffer.drain(..consumed);

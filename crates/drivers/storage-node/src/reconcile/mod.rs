@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use ledger::protocol::Read;
+use ledger::protocol::Request;
 use ledger::reconcile::{Answer, News, Question};
 use ledger::{Incarnation, NodeName, Presence};
 use metadata::seats;
@@ -211,7 +211,8 @@ impl Driver {
                 let shared = self.shared.clone();
                 self.feed_back(async move { Input::Maintenance(task.key(), shared.task(task).await) });
             }
-            Output::Read(source, reads) => self.read(source, reads),
+            Output::Read(source, reads) => self.read(source, Request::Read(reads)),
+            Output::Scan(source, scan) => self.read(source, Request::Scan(scan)),
         }
     }
 
@@ -220,7 +221,7 @@ impl Driver {
         tokio::spawn(async move { drop(inputs.send(input.await)) });
     }
 
-    fn read(&mut self, source: NodeName, reads: Vec<Read>) {
+    fn read(&mut self, source: NodeName, request: Request) {
         self.links.retain(|_, link| link.is_open());
         let link = self.links.entry(source.clone()).or_insert_with(|| {
             let record = self.reconciler.roster().record(&source);
@@ -229,7 +230,7 @@ impl Driver {
             let silence_max = 2 * PULL_TIMEOUT;
             Link::open(self.etcd.settings().id, source, address, silence_max, self.inputs.clone())
         });
-        link.send(reads);
+        link.send(request);
     }
 }
 

@@ -103,8 +103,8 @@ impl Checker {
     pub(super) fn close_feed(&mut self, swap: &Swap, generation: GenerationId) {
         let partition = swap.shard.0 as usize;
         if self.knows_feed_in(partition) {
-            let extents = swap.closed.iter().flat_map(|closed| &closed.ledgers);
-            let ends: Vec<_> = extents.map(|(&ledger, extent)| (ledger, extent.entries)).collect();
+            let extents = swap.closed.iter().flat_map(|closed| closed.ledgers.iter());
+            let ends: Vec<_> = extents.map(|(ledger, extent)| (ledger, extent.entries)).collect();
             self.feed.partitions[partition].close(&mut self.ledgers, generation, &ends);
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Health only steers placement and reads. No decision about what is stored depends on it.
 
+mod jitter;
 mod review;
 mod shortage;
 mod vitals;
@@ -13,10 +14,11 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
+use self::jitter::Jitter;
 use self::shortage::Shortage;
 use self::vitals::Vitals;
 use super::window::Window;
-use crate::protocol::{Class, Copy, Frame, Gather, Hold, Room, Status, TailRead, Welcome};
+use crate::protocol::{Class, Copy, Frame, Gather, Hold, Load, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
 use crate::read_time::ReadTime;
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
@@ -73,6 +75,12 @@ pub struct Node {
     status: Status,
     vitals: Vitals,
     is_ping_due: bool,
+    /// It is not in the lane's [circle](super::circle).
+    pub(super) is_outside: bool,
+    /// What it has last been told on this connection.
+    pub(super) told_load: Load,
+    /// About when it became an active member, as this lane heard it.
+    pub(super) joined_at: Time,
     pub(super) window: Window,
     /// When it was last not sent a frame, because it could not keep up.
     pub(super) left_out_at: Option<Time>,
@@ -87,7 +95,7 @@ pub struct Node {
     copies_out: Vec<(ShardId, usize, Time)>,
 }
 
-/// How often a node has become an active member, and about when one last did.
+/// How often a node has become an active member, or the lane has taken other shared nodes, and about when that last was.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Joins {
     pub count: u64,
@@ -108,6 +116,7 @@ pub struct Nodes {
     joins: Joins,
     changed: bool,
     shortage: Shortage,
+    jitter: Jitter,
     reviewed_at: Option<Time>,
     /// Counts the reviews, and so picks the idle node that is pinged.
     reviews: usize,
@@ -164,6 +173,11 @@ impl Node {
     /// Whether it has a connection, but has stopped answering pings, or most likely has.
     pub fn is_silent(&self) -> bool {
         self.vitals.is_silent()
+    }
+
+    /// Whether it is silent itself, and not only suspected for its rack's sake.
+    pub(super) fn ignores_pings(&self, now: Time) -> bool {
+        self.vitals.ignores_pings(now)
     }
 
     /// Whether its wait is longer than its syncs explain.
@@ -389,6 +403,11 @@ impl Nodes {
         self.joins
     }
 
+    /// Has each shard roll once, a while after the last such call.
+    pub(super) fn note_join(&mut self) {
+        self.joins = Joins { count: self.joins.count + 1, last_at: self.reviewed_at.unwrap_or_default() };
+    }
+
     /// The [connection](Node::connection) to the very process that got `seat`, if there is one.
     pub(super) fn connection_to(&self, seat: &Seat) -> Option<u64> {
         self.get(&seat.node).filter(|node| node.occupies(seat)).map(Node::connection)
@@ -404,17 +423,19 @@ impl Nodes {
         self.changed = true;
         self.record_changes += 1;
         let takes_seats = |it: &StorageRecord| it.state == StorageState::Active && it.standing.is_member;
+        let mut joined_at = self.get(&name).map(|it| it.joined_at).unwrap_or_default();
         if record.as_ref().is_some_and(takes_seats)
             && !self.get(&name).is_some_and(|it| takes_seats(&it.record))
         {
-            self.joins = Joins { count: self.joins.count + 1, last_at: self.reviewed_at.unwrap_or_default() };
+            self.note_join();
+            joined_at = self.joins.last_at;
         }
         match (record, self.by_name.get_mut(&name)) {
             (Some(record), Some(node)) => {
                 if node.record.incarnation != record.incarnation {
                     node.vitals.gauge = Vitals::default().gauge;
                 }
-                node.record = record;
+                (node.record, node.joined_at) = (record, joined_at);
             }
             (Some(record), None) => {
                 let node = Node {
@@ -427,6 +448,9 @@ impl Nodes {
                     status: Status::default(),
                     vitals: Vitals::default(),
                     is_ping_due: false,
+                    is_outside: false,
+                    told_load: Load::default(),
+                    joined_at,
                     window: Window::default(),
                     left_out_at: None,
                     behind_at: None,
@@ -461,6 +485,7 @@ impl Nodes {
             node.occupant = None;
             node.vitals.on_disconnected();
             node.window = Window::default();
+            node.told_load = Load::default();
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.frames.clear();
             node.outgoing.holds.clear();
@@ -487,8 +512,18 @@ impl Nodes {
     }
 
     /// The round trip to the nearest node that answers. If even that is long, the fault is the lane's own.
+    ///
+    /// Every rack counts as if it were the nearest, or a lane whose own region has lost its storage would pass for slow.
     pub fn shortest_trip(&self, now: Time) -> Duration {
-        self.linked().filter_map(|(_, node)| node.vitals.fresh_trip(now)).min().unwrap_or_default()
+        let nearest = self.by_name.values().min_by_key(|node| node.vitals.distance);
+        let trip = |(_, node): (_, &Node)| {
+            let is_apart = |it: &&Node| it.record.rack != node.record.rack;
+            let nearest =
+                nearest.filter(is_apart).filter(|_| !probe::planted(probe::Bug::DistanceIsSlowness));
+            let further = nearest.map_or(Duration::ZERO, |it| node.vitals.distance - it.vitals.distance);
+            Some(node.vitals.fresh_trip(now)?.saturating_sub(further))
+        };
+        self.linked().filter_map(trip).min().unwrap_or_default()
     }
 
     /// Begins a new round of [`Node::note_wait`].

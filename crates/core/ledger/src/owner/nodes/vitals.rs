@@ -4,8 +4,9 @@
 //! while it says nothing to a ping, or while two nodes of its rack do. It is *late* while its wait is several times the
 //! *norm*, which is the wait of the prompter half of the nodes, each as it is now or by its recent mean, whichever is longer.
 //! A silent node gets no new seat, and one that stays late is [sick](crate::gauge) and loses its seats. Neither holds a
-//! lane back. The one excuse is a [shortage](super::shortage), in which whole ack quorums have queues: a node that still
-//! answers is then not blamed for its own.
+//! lane back. How long it may stay late depends on [how long others have been](super::jitter), unless so many seats have
+//! failed that a quorum waits. The one excuse is a [shortage](super::shortage), in which whole ack quorums have queues: a
+//! node that still answers is then not blamed for its own.
 //!
 //! The mean is what keeps a lossy network, whose links stall in turn, from being blamed on each node in turn. One short
 //! pause of all the disks hardly moves it. No promise depends on any of this.
@@ -16,8 +17,8 @@ use std::time::Duration;
 use crate::Time;
 use crate::gauge::{Gauge, Reference};
 
-/// A node is sick once it has been late for this long.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// Among peers that are never late, a node is sick once it has been late for this long.
+pub(super) const PATIENCE: Duration = Duration::from_millis(500);
 /// A node that runs says something far sooner after a ping, even if its disk has hung.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// The time over which a wait is averaged.
@@ -44,6 +45,10 @@ pub(super) struct Vitals {
     pub silent_at: Option<Time>,
     /// The verdict of the last review: its queue, however long, is the fault of a shortage.
     pub is_excused: bool,
+    /// For how long it has been late without a break.
+    pub late_for: Duration,
+    /// For how long it has not been prompt, since it was late with seats of this lane.
+    pub spell: Option<Duration>,
     mean: Wait,
     /// The last round trips. Only the lesser counts, because any network loses a packet now and then.
     trips: [Duration; 2],
@@ -64,6 +69,8 @@ impl Default for Vitals {
             distance: Duration::ZERO,
             silent_at: None,
             is_excused: false,
+            late_for: Duration::ZERO,
+            spell: None,
             mean: Wait::default(),
             trips: Default::default(),
             least_trip: None,
@@ -95,12 +102,18 @@ impl Vitals {
 
     pub fn on_disconnected(&mut self) {
         self.pings.clear();
+        (self.late_for, self.spell) = (Duration::ZERO, None);
         (self.ponged_at, self.least_trip, self.silent_at) = (None, None, None);
     }
 
     /// Whether only a ping now would keep it among those that have [just spoken](Self::has_just_spoken).
     pub fn needs_ping(&self, now: Time) -> bool {
         self.pings.is_empty() && now - self.heard_at >= SILENT_AFTER / 2
+    }
+
+    /// Whether it is late, although no ping is on its way that could show otherwise.
+    pub fn looks_late_by_old_trips(&self) -> bool {
+        self.pings.is_empty() && !self.late_for.is_zero()
     }
 
     pub fn least_trip(&self) -> Option<Duration> {

@@ -47,6 +47,8 @@ pub(super) struct Streams {
     link_changes: u64,
     /// Whether the windows have held the lane back since the last tick.
     has_held_back: bool,
+    /// The size of all frames so far, once for each seat.
+    pub sent_bytes: u64,
     /// What the shards have yet to be told.
     pub notices: Vec<(Key, Notice)>,
 }
@@ -64,6 +66,7 @@ impl Streams {
             frame_bytes: usize::MAX,
             link_changes: 0,
             has_held_back: false,
+            sent_bytes: 0,
             notices,
         }
     }
@@ -166,11 +169,12 @@ impl Streams {
     pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {
         let now = pacing.now;
         self.review_links(nodes, now);
-        let Self { streams, drafts, sent, next_frame, notices, .. } = self;
+        let Self { streams, drafts, sent, next_frame, notices, sent_bytes, .. } = self;
         for Draft { stream: id, bytes, runs } in drafts.drain(..) {
             let stream = &mut streams[id.0 as usize];
             stream.drafts = [None; 2];
             stream.last_size = (bytes.len(), runs.len());
+            *sent_bytes += (bytes.len() * stream.seats.len()) as u64;
             let mut frame = Sent::new(*next_frame, id, bytes.into(), runs);
             next_frame.0 += 1;
             frame.resting = pacing.left_out(stream, nodes);
@@ -179,6 +183,23 @@ impl Streams {
                 sent.insert(frame.id, frame);
             }
         }
+    }
+
+    pub fn next_frame(&self) -> FrameId {
+        self.next_frame
+    }
+
+    /// Whether some entry from before that frame has been synced by none of these nodes, and its shard has yet to hear that.
+    pub fn awaits(&self, before: FrameId, counts: impl Fn(&str) -> bool) -> bool {
+        let lacks = |frame: &Sent| {
+            let seats = self.streams[frame.stream.0 as usize].seats.iter().enumerate();
+            frame.has_entry_without(seats.filter(|(_, seat)| counts(&seat.node)).map(|(at, _)| at).collect())
+        };
+        self.sent.range(..before).any(|(_, frame)| lacks(frame))
+            || self
+                .notices
+                .iter()
+                .any(|(_, notice)| matches!(notice, Notice::Missed(node, _) if counts(node)))
     }
 
     pub fn review_links(&mut self, nodes: &mut Nodes, now: Time) {

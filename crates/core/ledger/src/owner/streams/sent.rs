@@ -166,6 +166,11 @@ impl Sent {
         }
     }
 
+    /// Whether some entry has been taken by none of these seats.
+    pub fn has_entry_without(&self, seats: SeatSet) -> bool {
+        self.runs.iter().any(|run| run.payload_bytes.is_some() && run.taken_by.and(seats).is_empty())
+    }
+
     pub fn give_up_all_but(&mut self, open: &FxHashSet<Key>) {
         for run in self.runs.iter_mut().filter(|run| run.is_needed && !open.contains(&run.key)) {
             run.is_needed = false;

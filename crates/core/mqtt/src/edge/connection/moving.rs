@@ -31,6 +31,9 @@ impl Connection {
         links.kept = fixed.charge(links.kept.amount());
         self.publishing.charge_to(&elastic);
         self.early.iter_mut().for_each(|early| early.charge_to(&elastic));
+        if probe::planted(probe::Bug::MoveSettlesQueue) {
+            self.publishing.on_stored(0, links.all[0].highest_count(), links, cx);
+        }
         self.hold.change_clock(left_at, now);
         (self.heard_at, self.excused_at, self.restore_at) = (now, now, now + RESTORE_AFTER);
         links.pass.as_ref().map_or(Ok(()), |pass| cx.driver.admit_subject(client, &pass.subject))

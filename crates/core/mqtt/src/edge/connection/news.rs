@@ -118,6 +118,10 @@ impl Connection {
         };
         match (news, link.stage()) {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
+            // One that is not open has no device to keep, and must not put its will off.
+            (TopicNews::Queued, _) if matches!(self.phase, Phase::Open) => {
+                link.queued_at = cx.lane.now().time
+            }
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
             (TopicNews::Released(releases), _) => {
                 self.publishing.on_released(index as u8, releases, links, cx)

@@ -188,9 +188,7 @@ impl Archive {
 
 /// The processor finds the rest of a long payload by itself.
 fn prefetch(bytes: &[u8]) {
-    for line in bytes.iter().step_by(64).take(16).chain(bytes.last()) {
-        branches::prefetch_read_data::<u8, 0>(line);
-    }
+    ledger::prefetch::prefetch_first(bytes.as_ptr(), bytes.len().min(1 << 10));
 }
 
 fn body_bytes(header: &Header) -> u64 {

@@ -21,6 +21,7 @@ mod own_file;
 mod reach;
 mod read;
 mod rewrite;
+mod scan;
 mod shared;
 mod slice;
 mod survey;

@@ -16,7 +16,7 @@ use self::stragglers::Stragglers;
 use super::fingerprint::Fingerprint;
 use super::numbers::{Numbers, Sequence};
 use super::tally::Tally;
-use crate::api::{Counting, Habits};
+use crate::api::{ClientQuirks, Counting};
 use crate::entries::Offset;
 
 /// The workarounds of one attachment of a producer.
@@ -72,16 +72,16 @@ pub struct Resending {
 }
 
 impl Resending {
-    pub fn of(habits: Habits) -> Self {
-        let Habits { counts_reconnections, restamps_resends, closes_for_good, .. } = habits;
+    pub fn of(client_quirks: ClientQuirks) -> Self {
+        let ClientQuirks { counts_reconnections, restamps_resends, closes_for_good, .. } = client_quirks;
         Self { counts_reconnections, restamps: restamps_resends, closes_for_good }
     }
 }
 
 /// Attaching.
 impl SessionQuirks {
-    pub fn on_welcome(&mut self, habits: Habits) {
-        self.may_overtake = habits.counting != Counting::Rising;
+    pub fn on_welcome(&mut self, client_quirks: ClientQuirks) {
+        self.may_overtake = client_quirks.counting != Counting::Rising;
     }
 
     /// The client may come to throw away its receipts, and still answer pings.

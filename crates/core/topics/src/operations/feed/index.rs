@@ -15,7 +15,7 @@ use crate::log::{Action, Indexing};
 use crate::operations::transactions::sends;
 use crate::participant::Membership;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, Shared};
 use crate::stored::{IndexedPointer, Pointer};
 use crate::topic::Topic;
 
@@ -31,15 +31,35 @@ pub fn shown(source: &Topic, body: &Body, metadata: &Metadata) -> Body {
     body.with_source(&metadata, source.name.local_name(), source.translation.of(metadata.schema_version))
 }
 
-/// Appends the pointer to the first of a source's entries that has none. That entry must have been appended.
+/// A pointer that has its place in its source's order, and has yet to be appended.
+#[must_use]
+pub struct NewPointer {
+    stored: Payload,
+    indexing: Indexing,
+}
+
+impl NewPointer {
+    /// Appends it to its feed. The entry that it names must have been appended.
+    #[inline]
+    pub fn append(self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        let Self { stored, indexing } = self;
+        let transaction = indexing.transaction;
+        shard.pending.push(cx.log.append(indexing.feed, stored), Action::Index(indexing));
+        if let Some(id) = transaction {
+            sends::appended(shard, id, cx);
+        }
+    }
+}
+
+/// Makes the pointer to the first of a source's entries that has none.
 #[inline]
-pub fn append(
+pub fn prepare(
     shard: &mut Shard,
     ledger: LedgerId,
     body: &Body,
     metadata: &Metadata,
-    cx: &mut Context<impl Log, impl Events>,
-) {
+    shared: &mut Shared,
+) -> NewPointer {
     let topic = &mut shard.table[ledger];
     let mut entry = CachedEntry { body: shown(topic, body, metadata), summary: Summary::of(metadata) };
     // After an accepted loss old entries get new pointers, and their coordinators may have forgotten their commits.
@@ -52,7 +72,7 @@ pub fn append(
         Pointer { source: ledger, offset: source.next, bytes: body.bytes.len() as u32, crc: body.crc };
     source.next += 1;
     let transaction = Membership::of(metadata).filter(|_| !is_settled).map(|member| member.id);
-    let (feed, block) = (source.feed, &mut cx.shared.commit_buffers.block);
+    let (feed, block) = (source.feed, &mut shared.commit_buffers.block);
     let stored = match shard.table[feed].entries.assign_index(metadata) {
         None => pointer.wrap_in(block),
         Some(index) => {
@@ -62,11 +82,7 @@ pub fn append(
             IndexedPointer { pointer, index }.wrap_in(block)
         }
     };
-    let ticket = cx.log.append(feed, stored);
-    shard.pending.push(ticket, Action::Index(Indexing { feed, pointer, entry, transaction }));
-    if let Some(id) = transaction {
-        sends::appended(shard, id, cx);
-    }
+    NewPointer { stored, indexing: Indexing { feed, pointer, entry, transaction } }
 }
 
 /// A pointer is confirmed, and its message joins the feed.

@@ -89,6 +89,6 @@ pub fn on_read(
 ) {
     for (_, payload) in fetched {
         let body = body_of(payload);
-        index::append(shard, ledger, &body, &metadata_of(&body), cx);
+        index::prepare(shard, ledger, &body, &metadata_of(&body), cx.shared).append(shard, cx);
     }
 }

@@ -9,7 +9,6 @@ use super::incoming::Incoming;
 use crate::api::{Delivery, Event, Events, MessageId};
 use crate::entries::Summary;
 use crate::log::{Action, Publish};
-use crate::operations::feed;
 use crate::operations::transactions::sends;
 use crate::participant::Membership;
 use crate::shard::Shard;
@@ -38,42 +37,16 @@ pub fn account(
     }
 }
 
-/// Appends the entry of a topic that is in no feed.
+/// A send with all that the broker adds to it, if that is anything. `Names::replay` takes those off again.
 #[inline(always)]
-pub fn alone(
-    shard: &mut Shard,
-    publish: Publish,
-    index: Option<u64>,
-    body: Body,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    let stored = as_stored(shard, &publish, index, body);
-    append(shard, publish, stored, cx);
-}
-
-/// Appends the entry, and right behind it the pointer in its topic's feed.
-#[inline(always)]
-pub fn with_pointer(
-    shard: &mut Shard,
-    publish: Publish,
-    index: Option<u64>,
-    metadata: &Metadata,
-    body: &Body,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    let stored = as_stored(shard, &publish, index, body.clone());
-    append(shard, publish, stored.clone(), cx);
-    feed::index::append(shard, publish.ledger, &stored, metadata, cx);
-}
-
-/// A send with all that the broker adds to it. `Names::replay` takes those off again.
-#[inline(always)]
-fn as_stored(shard: &Shard, publish: &Publish, index: Option<u64>, body: Body) -> Body {
+pub fn amended(shard: &Shard, publish: &Publish, index: Option<u64>, body: &Body) -> Option<Body> {
     let marked = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body);
-    index.map(|index| marked.with_index(index)).unwrap_or(marked)
+    index.map(|index| marked.as_ref().unwrap_or(body).with_index(index)).or(marked)
 }
 
-fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
+/// Appends the send's entry.
+#[inline]
+pub fn entry(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
     if probe::planted(Bug::DeliverBeforeConfirmed) {
         deliver_early(shard, publish.ledger, &body, cx);
     }

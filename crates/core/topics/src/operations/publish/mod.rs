@@ -22,6 +22,7 @@ pub use self::confirmation::published;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new, in_turn};
 pub use self::refusals::{fail_send, refuse_resumably, resume};
+use super::feed;
 use crate::api::Events;
 use crate::entries::Summary;
 use crate::shard::Shard;
@@ -57,9 +58,14 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     if let Some(index) = index.filter(|_| metadata.series_bytes.is_some()) {
         series::place(shard, incoming, index, &metadata, cx);
     }
+    let amended = append::amended(shard, &publish, index, &body);
     if shard.table[incoming.ledger].source.is_some() {
-        append::with_pointer(shard, publish, index, &metadata, &body, cx);
+        // The pointer is made first, because a second handle on the body would cost an allocation.
+        let stored = amended.as_ref().unwrap_or(&body);
+        let pointer = feed::index::prepare(shard, incoming.ledger, stored, &metadata, cx.shared);
+        append::entry(shard, publish, amended.unwrap_or(body), cx);
+        pointer.append(shard, cx);
     } else {
-        append::alone(shard, publish, index, body, cx);
+        append::entry(shard, publish, amended.unwrap_or(body), cx);
     }
 }

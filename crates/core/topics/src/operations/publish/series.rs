@@ -44,6 +44,10 @@ pub fn admit(
             }
             Event::Stored(send, None)
         }
+        Judgement::OldResend => {
+            cx.shared.stats.duplicates += 1;
+            Event::Placed(send, Err(Unplaced::StoredBefore))
+        }
         Judgement::Refused(why) => Event::Placed(send, Err(why)),
     };
     shard.pending.after_barrier(cx.log, Action::Emit(address, answer));

@@ -6,7 +6,7 @@ use message::TransactionId;
 use super::queries::{self, WAITING_BYTES};
 use super::summed_acks;
 use crate::api::transactions::{Fault, Status};
-use crate::api::{Ack, Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind};
+use crate::api::{Ack, Address, EntryPart, Event, Events, Handle, InTransaction, Refusal, RefusalKind};
 use crate::cursor::{ACK_SET_WORDS_MAX, all_but};
 use crate::log::Action;
 use crate::participant::WaitingAck;
@@ -73,13 +73,19 @@ pub fn hold(
         Some((key, Err(obstacle))) => {
             let parts = ack.entries.iter().flatten();
             let bytes: usize = parts.map(|part| size_of_val(part) + size_of_val(&part.unacked[..])).sum();
+            let awaited = if let Obstacle::Rival(rival) = obstacle { rival } else { id };
+            // The first pays for the question to the coordinator. A worker sends all of a transaction's acks at once, and
+            // if one is refused it must abort, and then sends as many again.
+            let is_asked =
+                shard.participant(cx.log).shares.get(&awaited).is_some_and(|it| !it.acks.is_empty());
+            let own_bytes =
+                if is_asked { size_of::<WaitingAck>() + size_of::<InTransaction>() } else { WAITING_BYTES };
             match cx
                 .shared
                 .budgets
-                .charge_waiting(shard.table[key.ledger].name.namespace(), WAITING_BYTES + bytes)
+                .charge_waiting(shard.table[key.ledger].name.namespace(), own_bytes + bytes)
             {
                 Ok(_charge) => {
-                    let awaited = if let Obstacle::Rival(rival) = obstacle { rival } else { id };
                     let need = queries::find_out(shard, awaited, awaited != id, cx);
                     let waiting = WaitingAck { address, handle, ack, need, since: cx.now.time, _charge };
                     return shard.participant(cx.log).share(awaited, cx.now).acks.push(waiting);

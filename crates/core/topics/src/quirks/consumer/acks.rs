@@ -10,22 +10,22 @@ use crate::quirks::first_deliveries::FirstDeliveries;
 impl ConsumerQuirks {
     #[inline]
     pub fn index_meant(&self, ack: &Ack) -> Option<BatchIndex> {
-        batches::index_meant(&self.habits, ack)
+        batches::index_meant(&self.client_quirks, ack)
     }
 
     /// Whether its acks of a batch can be understood only by one who knows that batch's size.
     pub fn sums_batch_acks(&self) -> bool {
-        self.habits.sums_batch_acks
+        self.client_quirks.sums_batch_acks
     }
 
     pub fn keeps_gathered_acks(&self) -> bool {
-        self.habits.keeps_gathered_acks
+        self.client_quirks.keeps_gathered_acks
     }
 
     /// Whether this acks a sound message, which its client has discarded for a limit that another broker has told it.
     #[inline]
     pub fn is_wrongly_discarded(&self, ack: &Ack) -> bool {
-        ack.is_too_large && self.habits.shares_size_max
+        ack.is_too_large && self.client_quirks.shares_size_max
     }
 
     /// It has acked this entry, and is served alone.

@@ -84,13 +84,13 @@ impl ConsumerQuirks {
     #[inline]
     pub fn taken_of(&self, offset: Offset, entry: &CachedEntry) -> Option<Taken> {
         let start = self.watches.as_ref()?.taken_start.filter(|start| start.offset == offset)?;
-        Some(start.part_of(entry, &self.habits))
+        Some(start.part_of(entry, &self.client_quirks))
     }
 
     /// Whether its connection would not take this entry.
     #[inline]
     pub fn is_too_large(&self, entry: &CachedEntry) -> bool {
-        size_limit::is_too_large(&self.habits, entry)
+        size_limit::is_too_large(&self.client_quirks, entry)
     }
 
     /// An entry is about to be sent. Returns how much padding must go before it, if its queue is kept empty. Only a shared
@@ -114,27 +114,30 @@ impl ConsumerQuirks {
     /// The permits that an entry of so many `messages` costs, of which some are `unacked`, and the size that it must name.
     #[inline]
     pub fn batch_terms(&self, messages: u32, unacked: u32) -> (u32, Option<u32>) {
-        (batches::permits_for(&self.habits, messages, unacked), batches::size_to_name(&self.habits, messages))
+        (
+            batches::permits_for(&self.client_quirks, messages, unacked),
+            batches::size_to_name(&self.client_quirks, messages),
+        )
     }
 
     /// The ack set to send in place of the `unacked` messages of a batch, if its client's acks would be ambiguous without.
     pub fn ack_set_to_name(&self, unacked: &[i64], messages: u32) -> Option<Vec<i64>> {
-        inherited_acks::with_addition(&self.habits, unacked, messages)
+        inherited_acks::with_addition(&self.client_quirks, unacked, messages)
     }
 
     /// Whether its client may discard this entry for its size. It says so before it answers a ping.
     #[inline]
     pub fn may_discard_for_size(&self, entry: &CachedEntry) -> bool {
-        size_limit::may_be_discarded(&self.habits, entry)
+        size_limit::may_be_discarded(&self.client_quirks, entry)
     }
 
     /// Whether its client hides the messages of a batch that the delivery marks as acked.
     pub fn hides_acked_messages(&self) -> bool {
-        !self.habits.shows_acked_messages
+        !self.client_quirks.shows_acked_messages
     }
 
     pub fn chunk_handling(&self) -> ChunkHandling {
-        ChunkHandling::of(&self.habits)
+        ChunkHandling::of(&self.client_quirks)
     }
 
     /// Stops its deliveries until its client has answered this ping.
@@ -152,6 +155,6 @@ impl ConsumerQuirks {
 
     /// Some clients drop their whole connection if they are told that a topic has ended.
     pub fn may_hear_of_the_end(&self) -> bool {
-        !self.habits.trips_over_the_end
+        !self.client_quirks.trips_over_the_end
     }
 }

@@ -21,12 +21,12 @@ impl ConsumerQuirks {
 
     /// Whether its client also closes it in order to attach it again, so that a close must not cost it its place.
     pub fn closes_to_reconnect(&self) -> bool {
-        self.habits.repeats_first_subscribe
+        self.client_quirks.repeats_first_subscribe
     }
 
     /// Whether it keeps all that it was sent when it is evicted.
     pub fn keeps_its_queue(&self) -> bool {
-        self.habits.keeps_its_queue
+        self.client_quirks.keeps_its_queue
     }
 
     /// Whether it would then be sent that queue a second time, unless the next owner hears of it.
@@ -36,7 +36,7 @@ impl ConsumerQuirks {
 
     /// Whether its client could lose its order, if it were sent away just after a delivery.
     pub fn needs_quiet(&self) -> bool {
-        sorts_apart(self.habits)
+        sorts_apart(self.client_quirks)
     }
 
     /// Its host, if so.
@@ -51,7 +51,7 @@ impl ConsumerQuirks {
 
     /// Whether its client would discard an entry, or wait for ever, if it had to attach again now.
     pub fn is_fragile(&self, has_permits: bool, unacked: u64) -> bool {
-        let would_wait = self.habits.forgets_its_only_permit && self.largest_grant <= 1 && has_permits;
+        let would_wait = self.client_quirks.forgets_its_only_permit && self.largest_grant <= 1 && has_permits;
         let would_discard = self.start().is_some() && !self.has_empty_queue() && unacked > 1;
         would_wait || would_discard || matches!(self.departure(), Some(Departure::AfterSeeks(_)))
     }

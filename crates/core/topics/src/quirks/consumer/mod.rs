@@ -22,7 +22,7 @@ use super::left_behind::Appetite;
 use super::second_attach::{Answers, EarlierAnswers};
 use super::sibling_seeks::{LateSeek, Siblings};
 use crate::api::{
-    Attach, Attachment, ConsumerOptions, Habits, Mark, MessageId, PingNumber, StartAt, SubscriptionKind,
+    Attach, Attachment, ClientQuirks, ConsumerOptions, Mark, MessageId, PingNumber, StartAt, SubscriptionKind,
 };
 use crate::entries::Offset;
 use crate::stored::{Host, ReaderKey};
@@ -30,7 +30,7 @@ use crate::stored::{Host, ReaderKey};
 /// One consumer's workarounds.
 #[derive(Debug)]
 pub struct ConsumerQuirks {
-    pub(super) habits: Habits,
+    pub(super) client_quirks: ClientQuirks,
     host: Host,
     siblings: Siblings,
     place: Option<PlaceHolder>,
@@ -60,18 +60,19 @@ struct PlaceHolder {
 
 impl PlaceHolder {
     fn of(attach: &Attach, request: &ConsumerOptions, client: &Client) -> Option<Self> {
-        let may_have_place = !request.durable || client.habits.keeps_start_after_seek;
-        if !may_have_place || client.habits.goes_by_index || !attach.topic.is_persistent() {
+        let may_have_place = !request.durable || client.client_quirks.keeps_start_after_seek;
+        if !may_have_place || client.client_quirks.goes_by_index || !attach.topic.is_persistent() {
             return None;
         }
         let (Attachment::Producer(id) | Attachment::Consumer(id)) = attach.address.attachment;
         let names = (client.subject.as_str(), &request.subscription, &request.name, id);
         let mut names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
-        if !request.durable && client.habits.takes_a_name {
+        if !request.durable && client.client_quirks.takes_a_name {
             let serial = if let Some(Mark::Reader(first)) = request.mark { first } else { client.serial };
             names.extend(serial.to_le_bytes());
         }
-        let names_ids = matches!(request.start, StartAt::Id(_)) && !client.habits.repeats_first_subscribe;
+        let names_ids =
+            matches!(request.start, StartAt::Id(_)) && !client.client_quirks.repeats_first_subscribe;
         let key = ReaderKey(SipHasher13::new().hash(&names));
         Some(Self { key, is_forgetful: !request.durable && !names_ids, has_returned: false })
     }
@@ -150,7 +151,7 @@ impl Watches {
 impl ConsumerQuirks {
     pub fn new(attach: &Attach, request: &ConsumerOptions, client: &Client) -> Self {
         Self {
-            habits: client.habits,
+            client_quirks: client.client_quirks,
             host: client.host,
             siblings: Siblings::of(request),
             place: PlaceHolder::of(attach, request, client),
@@ -194,7 +195,7 @@ impl ConsumerQuirks {
             self.watch().answers.inherit(earlier);
         }
         let has_place = request.durable || self.place.is_some();
-        if request.kind != SubscriptionKind::Shared && has_place && self.habits.heeds_early_eviction {
+        if request.kind != SubscriptionKind::Shared && has_place && self.client_quirks.heeds_early_eviction {
             // A new consumer could hang if it were evicted so early, and only a mark tells it from one that returns.
             let watches = self.watch();
             watches.new_mark = request.mark.is_none().then_some(Mark::Plain);
@@ -218,24 +219,24 @@ impl ConsumerQuirks {
 
     /// It may be returning, to a topic that ends at `end`.
     pub(super) fn doubt_epoch(&mut self, end: Offset) {
-        if self.habits.hides_its_epoch {
+        if self.client_quirks.hides_its_epoch {
             self.watch().epoch_doubt = Some(EpochDoubt::new(end));
         }
     }
 
     /// It is durable, and its subscription has sought.
     pub(super) fn watch_for_late_seek(&mut self) {
-        if self.habits.grants_after_its_seek {
+        if self.client_quirks.grants_after_its_seek {
             self.watch().late_seek = Some(LateSeek::default());
         }
     }
 
     /// Its attach is being answered.
     pub fn on_welcome(&mut self, kind: SubscriptionKind, may_be_returning: bool, now: Time) -> Welcome {
-        if self.habits.grants_for_each_answer {
+        if self.client_quirks.grants_for_each_answer {
             self.watch().answers.on_answer();
         }
-        if self.habits.attaches_twice && kind != SubscriptionKind::Shared {
+        if self.client_quirks.attaches_twice && kind != SubscriptionKind::Shared {
             self.watch().answers.watch(may_be_returning, now);
             self.may_attach_unasked = true;
         }

@@ -64,7 +64,9 @@ impl ConsumerQuirks {
         if let Some(watches) = &mut self.watches {
             watches.answers.on_grant();
         }
-        if (!is_welcomed && self.habits.starts_afresh_when_attached) || self.earlier_answers().was_sent_back {
+        if (!is_welcomed && self.client_quirks.starts_afresh_when_attached)
+            || self.earlier_answers().was_sent_back
+        {
             return Grant::Ignore;
         }
         if let Some(watches) = &mut self.watches {
@@ -76,7 +78,7 @@ impl ConsumerQuirks {
                 return Grant::Evict;
             }
         }
-        let may_come_again = !self.has_begun && doubled_permit::may_be_doubled(self.habits, permits);
+        let may_come_again = !self.has_begun && doubled_permit::may_be_doubled(self.client_quirks, permits);
         if may_come_again { Grant::CountAndPause } else { Grant::Count }
     }
 

@@ -8,17 +8,17 @@ use crate::quirks::sibling_seeks::Siblings;
 impl ConsumerQuirks {
     /// Whether its client may seek on other topics at once, and drop what this one brings until all have answered.
     pub fn seeks_with_siblings(&self) -> bool {
-        self.siblings != Siblings::None && self.habits.drops_during_its_seek
+        self.siblings != Siblings::None && self.client_quirks.drops_during_its_seek
     }
 
     /// Whether it is a part of a reader that grants permits when all its seeks have ended.
     pub fn tells_of_its_seeks(&self) -> bool {
-        self.siblings == Siblings::Certain && self.habits.grants_after_its_seek
+        self.siblings == Siblings::Certain && self.client_quirks.grants_after_its_seek
     }
 
     /// Whether its client keeps the id of a seek as its start.
     pub fn keeps_start(&self) -> bool {
-        self.habits.keeps_start_after_seek
+        self.client_quirks.keeps_start_after_seek
     }
 
     /// That start, if it is durable.

@@ -29,6 +29,8 @@ const ENTRY_BYTES: u64 = 512;
 const SLICE_BYTES_MIN: u64 = 24 << 10;
 /// A read that takes longer leaves the window, or a generation that cannot be read would hold up every other.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
+/// Of what has been read ahead, a turn delivers about this weight. A publish waits for two or three turns.
+const TURN_WEIGHT: u64 = 250_000;
 /// Starts that are late, because a turn was long, may make up this much time.
 const SLACK: Duration = HORIZON.checked_div(2).unwrap();
 
@@ -62,6 +64,8 @@ pub struct Background {
     next_start: Time,
     /// When a read last entered that had waited. Its reader may start more at that moment, in the time that it has saved up.
     waited_until: Time,
+    /// When reads ahead were last handed to their subscriptions, and the weight of those.
+    handed_over: (Time, u64),
 }
 
 impl Background {
@@ -77,6 +81,7 @@ impl Background {
             used: 0,
             next_start: Time::default(),
             waited_until: Time::default(),
+            handed_over: (Time::default(), 0),
         }
     }
 
@@ -96,6 +101,14 @@ impl Background {
     /// Counts what has been published for a reader while that was waiting or reading here.
     pub fn note_arrivals(&mut self, weight: u64) {
         self.sizing.note_arrivals(weight);
+    }
+
+    /// Whether a subscription may begin to deliver a read ahead of this weight in this turn. Such reads have left the window,
+    /// and one grant of permits could otherwise release megabytes of them at once.
+    pub fn may_hand_over(&mut self, now: Time, weight: u64) -> bool {
+        let so_far = if self.handed_over.0 == now { self.handed_over.1 } else { 0 };
+        self.handed_over = (now, so_far.saturating_add(weight));
+        so_far < TURN_WEIGHT || self.sizing.is_open()
     }
 
     /// Whether a read still waits to be called.

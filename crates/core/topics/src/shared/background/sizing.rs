@@ -4,6 +4,9 @@
 //! take their usual time, and shrinks in any other. What is usual is measured in the ticks without background work, and
 //! one tick in twenty is kept free for that, so a slower disk or a heavier load is soon told from the backlogs' own harm.
 //!
+//! A stall must not be taken for what is usual, or the window would stand wide open until enough free ticks had passed.
+//! So a tick that is far quicker, even beside background work, refutes the slower ones at once.
+//!
 //! Publishes that are far within the gate are not harmed, whatever is usual. And where they are too few to fill a tick
 //! quickly, the window does not wait for them in order to grow.
 //!
@@ -44,6 +47,8 @@ const USUAL_TICKS: usize = 12;
 const TOLERANCE: f64 = 1.05;
 /// A usual tick counts for no more than this many times their upper quartile.
 const OUTLIER: f64 = 1.25;
+/// A tick that is this many times as quick as a quarter of the usual ones refutes those. One slow tick is only noise.
+const REFUTING: u32 = 2;
 /// The window always has room for this weight a second, or for an eighth of the highest rate if that is less.
 const RATE_ASSURED: f64 = 12.5e6;
 /// It may always grow to this, and beyond that to twice what is used. A larger one would only be slow to shrink.
@@ -154,6 +159,11 @@ impl Sizing {
         }
     }
 
+    /// Whether there are no publishes to protect.
+    pub fn is_open(&self) -> bool {
+        self.mode == Mode::Open
+    }
+
     /// The weight of the largest read.
     pub fn slice(&self) -> u64 {
         if self.mode == Mode::Open { u64::MAX } else { (self.window / SLICES) as u64 }
@@ -214,6 +224,11 @@ impl Sizing {
         let newest_share = length.div_duration_f64(ARRIVALS_SMOOTHING).min(1.0);
         self.arrivals_per_second +=
             newest_share * (self.tick.arrivals as f64 / length.as_secs_f64() - self.arrivals_per_second);
+        let is_refuted = |usual: &Duration| *usual > REFUTING * mean;
+        if count >= TICK_PUBLISHES && 4 * self.usual.iter().filter(|it| is_refuted(it)).count() >= USUAL_TICKS
+        {
+            self.usual.iter_mut().filter(|it| is_refuted(it)).for_each(|usual| *usual = mean);
+        }
         if count > 0 && self.mode != Mode::Shut {
             self.resize(own, length);
         }

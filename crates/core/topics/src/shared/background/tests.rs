@@ -214,6 +214,26 @@ fn a_disk_that_has_become_slower_is_soon_not_blamed_on_the_backlogs() {
 }
 
 #[test]
+fn a_stall_just_before_the_backlogs_is_not_taken_for_what_is_usual() {
+    let mut lane = Lane::limited_to(u64::MAX, 400);
+    lane.sync = 60 * MILLI;
+    lane.run(2);
+    lane.sync = 2 * MILLI;
+    lane.add(200, Reader::default);
+    let (rate, slowdown) = lane.run(4);
+    assert!(rate >= 200 && lane.sync.mul_f64(slowdown) <= 5 * MILLI, "{rate} {slowdown}");
+}
+
+#[test]
+fn beside_publishes_a_turn_delivers_little_of_what_was_read_ahead() {
+    let in_a_turn =
+        |window: &mut Background, now| (0..16).filter(|_| window.may_hand_over(now, 100_000)).count();
+    let Lane { mut window, now, .. } = Lane::new(1000);
+    assert_eq!([in_a_turn(&mut window, now), in_a_turn(&mut window, now + MILLI)], [3, 3]);
+    assert_eq!(in_a_turn(&mut Background::new(1), now), 16);
+}
+
+#[test]
 fn readers_outrun_their_topics_although_publishes_suffer() {
     let mut lane = Lane::new(21);
     lane.add(100, || Reader { arrivals_per_milli: 100, ..Reader::default() });

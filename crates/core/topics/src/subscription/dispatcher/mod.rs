@@ -48,8 +48,12 @@ use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset, Timeline, Window};
 use crate::log::Confirmation;
 
+/// Its first field is the only one that a commit reads, and lies next to the other saved parts of its subscription.
 #[derive(Debug, Default)]
+#[repr(C)]
 pub struct Dispatcher {
+    /// Where the delayed entries are, for whoever starts to read afresh.
+    postponed: Postponed,
     /// The first entry that has not been offered to the consumers.
     next: Offset,
     sharing: Sharing,
@@ -57,8 +61,6 @@ pub struct Dispatcher {
     fetcher: Option<Box<Fetcher>>,
     /// Only while there are consumers, and entries that wait for their time.
     delays: Option<Box<Delays>>,
-    /// Where the delayed entries are, for whoever starts to read afresh.
-    postponed: Postponed,
     /// No entry from here on that it has met was delayed.
     delayed_end: Offset,
     /// Only while a Key_Shared consumer holds the others up, or would.

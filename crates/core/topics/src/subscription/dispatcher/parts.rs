@@ -22,6 +22,7 @@ const FEED_READ_AHEAD_MIN: u64 = 1024;
 pub struct Parts<'a> {
     pub id: SubscriptionId,
     pub durable: bool,
+    pub obeys_ttl: bool,
     pub cursor: &'a mut Progress,
     pub consumers: &'a mut Consumers,
     pub quirks: &'a mut SubscriptionQuirks,
@@ -82,7 +83,7 @@ impl Parts<'_> {
 
     /// Whether an unacked entry is past a time to live that may have been lifted. It is neither dropped nor sent.
     pub(super) fn is_in_doubt(&self, offset: Offset, round: &Round<impl Log, impl Events>) -> bool {
-        offset < round.expired_end && self.durable && !round.may_expire
+        offset < round.expired_end && self.obeys_ttl && !round.may_expire
     }
 
     /// Whether this is an Exclusive consumer of some key slots, and the entry is in another. As in Pulsar the entry

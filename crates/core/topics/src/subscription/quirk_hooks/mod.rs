@@ -52,6 +52,11 @@ impl Subscription {
         }
     }
 
+    /// Whether their acks show that none has anything left to sort, however long ago it was sent.
+    pub fn has_all_sorted(&self) -> bool {
+        !self.consumers.iter().any(|consumer| self.has_unsorted(consumer))
+    }
+
     /// The time of the last delivery, if this is such a consumer and has not acked all.
     fn unsorted_since(&self, handle: Handle) -> Option<Time> {
         self.has_unsorted(&self.consumers[self.consumers.index_of(handle)]).then(|| self.quirks.sent_at())

@@ -12,6 +12,7 @@ use anyhow::{Result, bail, ensure};
 use metadata::rebuild;
 
 use self::nodes::Nodes;
+pub use self::nodes::ask;
 pub use self::steps::{Args, ETCD_PATIENCE, connect};
 use self::steps::{agree_on_plan, block_on};
 use crate::context::{self, Context};

@@ -77,7 +77,7 @@ impl Surveyor for Nodes {
 }
 
 /// Waits for a node that is still replaying its journal.
-async fn ask(url: &str, survey: &Survey) -> Result<Finding, Failure> {
+pub async fn ask(url: &str, survey: &Survey) -> Result<Finding, Failure> {
     let failed =
         |reason: &dyn std::fmt::Display| Failure::Node(format!("{url} cannot be surveyed: {reason}"));
     let patience = if *survey == Survey::Overview { OVERVIEW_PATIENCE } else { READING_PATIENCE };

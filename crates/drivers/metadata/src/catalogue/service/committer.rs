@@ -2,9 +2,6 @@
 //!
 //! Each change moves the namespace's usage, so those of one broker would only conflict with each other. They
 //! queue instead, and whatever has gathered while one group was being written goes in the next.
-//!
-//! Brokers still conflict when they charge the same stripe. So a committer keeps the stripes that have served it, and writes
-//! to more at once while that goes well. After a conflict it picks others, and waits the longer the more it has had.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,7 +10,6 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use records::quota::Amounts;
-use records::usage::STRIPES;
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -21,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::Limits;
 use super::by_namespace::{ByNamespace, lock};
 use super::resources::Resources;
+use super::stripes::Stripes;
 use super::wanted::Wanted;
 use crate::Error;
 use crate::catalogue::Failure;
@@ -30,12 +27,6 @@ use crate::catalogue::usage::{Account, Change, Committed, Group};
 const DELETION_BURST: Duration = Duration::from_secs(60);
 /// A namespace gets that pace once for every so many topics of its quota.
 const TOPICS_PER_PACE: f64 = 500_000.0;
-/// The most groups that are written side by side.
-const WIDTH_MAX: usize = 6;
-/// After conflicts in a row a committer waits for up to so many times as long as its last attempt took...
-const BACKOFF_MAX: u32 = 16;
-/// ...but never for longer than this.
-const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// Who waits for a change.
 struct Author {
@@ -102,9 +93,10 @@ impl Committers {
             waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()));
             match account {
                 Ok(account) => {
+                    stripes.observe(account.revisions());
                     let round = Round { service: &service, namespace: &namespace, account };
-                    let has_conflict = round.write(&mut waiting, &stripes, &mut pace).await;
-                    let pause = stripes.adapt(has_conflict, began.elapsed());
+                    let taken = round.write(&mut waiting, &stripes, &mut pace).await;
+                    let pause = stripes.adapt(&taken, began.elapsed());
                     if !pause.is_zero() {
                         sleep(pause).await;
                     }
@@ -125,10 +117,10 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    /// Writes the first changes that wait. Returns whether some have been put back, because their stripe was taken.
-    async fn write(&self, waiting: &mut Waiting, stripes: &Stripes, pace: &mut DeletionPace) -> bool {
+    /// Writes the first changes that wait. Returns the stripes that were taken, whose changes have been put back.
+    async fn write(&self, waiting: &mut Waiting, stripes: &Stripes, pace: &mut DeletionPace) -> Vec<usize> {
         let mut groups = vec![next_group(waiting)];
-        while groups.len() < stripes.width && !waiting.is_empty() {
+        while groups.len() < stripes.chosen().len() && !waiting.is_empty() {
             groups.push(next_group(waiting));
             // Near the quota, only one group at a time can tell which changes still fit.
             if !self.account.has_room_for(self.namespace, groups.iter().map(|(group, _)| group)) {
@@ -137,14 +129,16 @@ impl Round<'_> {
             }
         }
         let (client, is_crowded) = (&self.service.client, self.service.is_crowded.load(Ordering::Relaxed));
-        let commits = groups.iter().zip(stripes.first..).map(|((group, _), stripe)| {
-            self.account.commit(client, self.namespace, group, is_crowded, stripe % STRIPES)
+        let commits = groups.iter().zip(stripes.chosen()).map(|((group, _), &stripe)| {
+            self.account.commit(client, self.namespace, group, is_crowded, stripe)
         });
-        let (outcomes, mut has_conflict) = (join_all(commits).await, false);
-        for ((group, authors), outcome) in groups.into_iter().zip(outcomes).rev() {
+        let (outcomes, mut taken) = (join_all(commits).await, Vec::new());
+        for (((group, authors), outcome), &stripe) in
+            groups.into_iter().zip(outcomes).zip(stripes.chosen()).rev()
+        {
             let verdicts = match outcome {
                 Ok(Committed::StripeTaken) => {
-                    has_conflict = true;
+                    taken.push(stripe);
                     put_back((group, authors), waiting);
                     continue;
                 }
@@ -154,7 +148,7 @@ impl Round<'_> {
             group.into_changes().iter().for_each(|change| pace.count(change, self.account.quota()));
             authors.into_iter().zip(verdicts).for_each(|(author, verdict)| author.tell(verdict));
         }
-        has_conflict
+        taken
     }
 }
 
@@ -174,32 +168,6 @@ fn next_group(waiting: &mut Waiting) -> (Group, Vec<Author>) {
 
 fn put_back((group, authors): (Group, Vec<Author>), waiting: &mut Waiting) {
     group.into_changes().into_iter().zip(authors).rev().for_each(|pair| waiting.push_front(pair));
-}
-
-/// The stripes that a committer charges.
-struct Stripes {
-    first: usize,
-    width: usize,
-    /// It doubles with each conflict, and halves with each success.
-    backoff: u32,
-}
-
-impl Stripes {
-    fn new() -> Self {
-        Self { first: rand::random_range(0..STRIPES), width: 1, backoff: 0 }
-    }
-
-    /// Takes note of a round that `took` so long, and returns the pause before the next.
-    fn adapt(&mut self, has_conflict: bool, took: Duration) -> Duration {
-        if !has_conflict {
-            (self.width, self.backoff) = (WIDTH_MAX.min(self.width + 1), self.backoff / 2);
-            return Duration::ZERO;
-        }
-        let pause = PAUSE_MAX.min(took * self.backoff).mul_f64(rand::random());
-        let backoff = if self.width > 1 { 0 } else { (2 * self.backoff).clamp(1, BACKOFF_MAX) };
-        *self = Self { width: self.width.div_ceil(2), backoff, ..Self::new() };
-        pause
-    }
 }
 
 /// Spreads a namespace's deletions over time.

@@ -13,6 +13,7 @@ mod limits;
 mod mirroring;
 mod resources;
 mod saving_lag;
+mod stripes;
 mod wanted;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -24,6 +25,7 @@ use records::catalogue::{Answer, Question, Selection};
 use records::listing::Recent;
 use records::{Schema, SchemaVersion};
 use smol_str::SmolStr;
+use tokio::time::timeout;
 
 use self::committer::Committers;
 use self::feed::Feeds;
@@ -43,6 +45,10 @@ use crate::{Client, Copies, Error, Membership, copy, key};
 
 /// How long an answer to a lane waits for the storage nodes' copies and for the mirror. The lane then takes it as unanswered.
 const SAVING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a creation waits for its turn. The lane then asks again if a client still wants it. In a longer queue, every turn
+/// could go to a client that has already been told to come back later.
+const CREATION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A handle on a broker's catalogue, which any thread may use.
 #[derive(Clone)]
@@ -120,7 +126,14 @@ impl Service {
             let admits_a_schema = question.admits_a_schema();
             // A watcher waits for news first, so a list takes its pass only when it is gathered.
             let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
-            let pass = if is_list { None } else { Some(share.enter(Work::of(&question)).await) };
+            let pass = match Work::of(&question) {
+                _ if is_list => None,
+                Work::Creation => match timeout(CREATION_PATIENCE, share.enter(Work::Creation)).await {
+                    Ok(pass) => Some(pass),
+                    Err(_) => return reply(None, Room::default()),
+                },
+                work => Some(share.enter(work).await),
+            };
             // The future takes kilobytes, so it is not made for a question that still waits.
             let answer = Box::pin(super::answer(&share, question)).await;
             let mut answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
@@ -131,7 +144,7 @@ impl Service {
                     mirroring.cover(Revision(share.schemas_rest_on.load(Ordering::Relaxed))).await;
                 }
             };
-            if !is_list && tokio::time::timeout(SAVING_PATIENCE, is_safe).await.is_err() {
+            if !is_list && timeout(SAVING_PATIENCE, is_safe).await.is_err() {
                 answer = None;
             }
             let room = Room { _pass: kept.get().filter(|_| answer.as_ref().is_some_and(is_long)).cloned() };

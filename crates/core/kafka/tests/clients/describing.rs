@@ -1,0 +1,49 @@
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::MetadataRequest;
+use pulsar::Input;
+use records::Change;
+
+use super::*;
+
+#[test]
+fn a_lane_that_cannot_tell_a_topics_partitions_has_its_client_try_again() {
+    let (mut rig, mut caller) = begin();
+    rig.port.is_catalogue_slow = true;
+    for change in [
+        Change::Partitions("public/default/hauls".into(), Some(3)),
+        Change::Growing("public/default/hauls".into(), Some(4)),
+    ] {
+        rig.input(Input::Cluster(lane::Input::Change(change)));
+    }
+    let told = caller.ask(&mut rig, &kafka::metadata("hauls")).topics.remove(0);
+    assert_eq!((told.error_code, told.partitions.len()), (Code::LeaderNotAvailable.code(), 0));
+    assert!(rig.port.open.contains(&caller.client));
+}
+
+/// The code and the number of partitions that a topic is given while the catalogue is silent.
+fn told_without_the_catalogue(topic: &str, does_owner_answer: bool) -> (i16, usize) {
+    let (mut rig, mut caller) = begin();
+    assert_eq!(receipt(caller.ask(&mut rig, &batch(7, 0..1))), (0, 0));
+    rig.port.is_catalogue_slow = true;
+    caller.tell(&mut rig, &kafka::metadata(topic));
+    for _ in 0..60 {
+        rig.tick(None);
+        for (id, request) in Vec::from_iter(rig.server.lane.relays().filter(|_| does_owner_answer)) {
+            rig.input(Input::Cluster(lane::Input::Admin(id, request)));
+        }
+        for (id, outcome) in Vec::from_iter(rig.server.lane.admin_outcomes()) {
+            rig.input(Input::Cluster(lane::Input::Relayed(id, outcome)));
+        }
+    }
+    let told = caller.heard::<MetadataRequest>(&mut rig).expect("it is answered").topics.remove(0);
+    (told.error_code, told.partitions.len())
+}
+
+#[test]
+fn without_the_catalogue_only_its_owner_says_that_a_plain_topic_exists() {
+    let (plain, in_doubt) = ((0, 1), (Code::LeaderNotAvailable.code(), 0));
+    assert_eq!(told_without_the_catalogue(TOPIC, true), plain);
+    assert_eq!(told_without_the_catalogue(TOPIC, false), in_doubt);
+    let missing = with_and_without(Bug::AnyNameIsAPlainTopic, || told_without_the_catalogue("hauls", true));
+    assert_eq!(missing, [in_doubt, plain]);
+}

@@ -1,0 +1,166 @@
+//! `migrate finish`: handing the namespace over, while no application uses it.
+//!
+//! The one step that counts is the change of the target's property from copying to tidying. Before it, applications may go back
+//! to the source as if nothing had happened. After it, no command adds a message or an ack to the target.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use migration::{Leg, Moved, Snapshot, Start, Surplus, Tuning};
+
+use crate::inventory::Inventory;
+use crate::job::{Job, Situation, names};
+use crate::outline::{note_group, note_table};
+use crate::transactions::check_none_is_open;
+
+/// How often topics are done again that have changed since they were done.
+const SWEEPS_MAX: usize = 3;
+
+pub fn run(job: &Job, surplus: Surplus) -> Result<()> {
+    let (began, situation) = (Instant::now(), job.situation()?);
+    match situation.start {
+        Start::Begin(_) => bail!("nothing has been copied yet; run `ledgerline migrate copy` first"),
+        Start::Resume(Leg::Copying(number)) => {
+            let moved = hand_over(job, &situation, surplus)?;
+            let is_for_pulsar = !job.crew.insist(|| job.target.is_ledgerline())?;
+            job.crew.insist(|| job.record(Leg::Tidying(number)))?;
+            tell(job, &moved, is_for_pulsar);
+            println!(
+                "Finished after {:.1} s. Start the applications on the target now.",
+                began.elapsed().as_secs_f64()
+            );
+            tidy(job, number)
+        }
+        Start::Resume(leg @ (Leg::Tidying(number) | Leg::Finished(number))) => {
+            println!(
+                "This migration has finished before, so nothing more is carried. Applications belong on the target."
+            );
+            if leg == Leg::Tidying(number) {
+                tidy(job, number)?;
+            }
+            check_for_stragglers(job)
+        }
+    }
+}
+
+fn tidy(job: &Job, number: u32) -> Result<()> {
+    job.crew.each("Tidying", &names(job.present()?.singles), |name, _| {
+        migration::tidy(&job.target.topic(name))
+    })?;
+    job.crew.insist(|| job.record(Leg::Finished(number)))
+}
+
+fn check_for_stragglers(job: &Job) -> Result<()> {
+    let (all, present) = (names(job.inventory()?.singles), job.present()?);
+    let found = job.crew.each("Comparing", &all, |name, _| {
+        let has_some = !present.singles.contains(name)
+            || migration::has_stragglers(&job.source.topic(name), &job.target.topic(name))?;
+        Ok(has_some.then(|| name.to_owned()))
+    })?;
+    let found: Vec<_> = found.into_iter().flatten().collect();
+    ensure!(
+        found.is_empty(),
+        "{} topics of the source, such as {}, have messages that the target was not given, or are missing there. If a producer has \
+         stayed behind, stop it, and have the consumers take those messages from the source",
+        found.len(),
+        found[0]
+    );
+    println!("The source has received no message since.");
+    Ok(())
+}
+
+fn hand_over(job: &Job, situation: &Situation, surplus: Surplus) -> Result<BTreeMap<String, Moved>> {
+    let Job { source, target, crew, findings } = job;
+    let inventory = job.inventory()?;
+    job.check_findings()?;
+    refresh_topics(job, &inventory)?;
+    job.check_urls(inventory.singles.first())?;
+    crew.insist(|| check_none_is_open(source))?;
+    let (all, mut moved) = (names(&inventory.singles), BTreeMap::new());
+    let mut due = all.clone();
+    for sweep in 1..=SWEEPS_MAX {
+        let done = crew.each("Finishing", &due, |name, report| {
+            migration::finish(&source.topic(name), &target.topic(name), Tuning::default(), surplus, report)
+        })?;
+        moved.extend(due.into_iter().zip(done));
+        // An application may have come back to a topic after that was done.
+        let changes = crew.each("Comparing", &all, |name, _| {
+            let topic = source.topic(name);
+            let (before, now) = (&moved[name].snapshot, Snapshot::of(&topic)?);
+            topic.groups().iter().for_each(|group| note_group(group, inventory.whole(name), findings));
+            // It may have been compacted and trimmed between two copies.
+            if !findings.is_left("tables") && topic.is_compacted()? {
+                note_table(inventory.whole(name), findings);
+            }
+            let has_expired =
+                situation.policies.has_time_to_live() && sweep > 1 && before.has_only_shrunk_to(&now);
+            Ok((*before != now && !has_expired).then(|| name.to_owned()))
+        })?;
+        due = changes.into_iter().flatten().collect();
+        if due.is_empty() {
+            break;
+        }
+    }
+    ensure!(
+        due.is_empty(),
+        "the topic {} keeps changing on the source; stop what uses it, and finish again",
+        due[0]
+    );
+    crew.insist(|| check_none_is_open(source))?;
+    ensure!(
+        job.inventory()? == inventory,
+        "topics have been created or deleted on the source meanwhile; finish again"
+    );
+    for (topic, name) in
+        moved.iter().flat_map(|(topic, each)| each.extra.iter().map(move |name| (topic, name)))
+    {
+        let what = format!(
+            "that the source has no subscription {name} of {topic}. The target still has it, so delete it there"
+        );
+        findings.cannot_carry("deletions", what);
+    }
+    job.check_findings()?;
+    crew.insist(|| {
+        situation.policies.set_labels_and_grants(target, findings)?;
+        job.enforce(&situation.policies)
+    })?;
+    Ok(moved)
+}
+
+/// Creates the topics and partitions that have come since the last copy, and brings the topics' own policies up to date.
+fn refresh_topics(job: &Job, inventory: &Inventory) -> Result<()> {
+    let present = job.present()?;
+    let on_source = job.crew.insist(|| inventory.with_policies(&job.source))?;
+    let on_target = job.crew.insist(|| present.with_policies(&job.target))?;
+    let is_due = |(name, singles): &(String, Vec<String>)| {
+        !present.has(name)
+            || singles.iter().any(|single| !present.singles.contains(single))
+            || [&on_source, &on_target]
+                .iter()
+                .any(|listed| listed.as_ref().is_none_or(|all| all.contains(name)))
+    };
+    let due = inventory.wholes().into_iter().filter(is_due).map(|(name, _)| name);
+    let outlines = job.outlines(&names(due), inventory, &present)?;
+    job.note_deletions(inventory, &present)?;
+    job.check_findings()?;
+    job.build(&outlines, &present)
+}
+
+fn tell(job: &Job, moved: &BTreeMap<String, Moved>, is_for_pulsar: bool) {
+    let (subscriptions, owed) =
+        moved.values().fold((0, 0), |sums, each| (sums.0 + each.subscriptions, sums.1 + each.owed));
+    println!(
+        "Copied the last {}. On both sides, {} topics and partitions have {subscriptions} subscriptions, which are owed the same {owed} entries.",
+        job.crew.totals(),
+        moved.len()
+    );
+    let partial: usize = moved.values().map(|each| each.partial).sum();
+    if partial > 0 && is_for_pulsar {
+        println!(
+            "{partial} of those are batches that are acked in part. Apache Pulsar keeps such acks only in memory, so if it unloads \
+             or loses a topic before the rest of a batch is acked, the whole batch comes again."
+        );
+    }
+    job.findings.left_behind().iter().for_each(|what| println!("Left behind: {what}"));
+}

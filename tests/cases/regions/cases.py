@@ -1,0 +1,7 @@
+"""Cases about clusters that span regions. Those whose names begin with `drill` judge time, and need a quiet machine."""
+
+import three
+import two
+
+SECONDS = 420
+CASES = {**three.CASES, **two.CASES}
