@@ -1,8 +1,12 @@
 //! The names of topics in Kafka's protocol, which are local to a connection's namespace.
+//!
+//! **A partition has one name**: its topic's, with its index. Clients number their batches and commit their offsets for
+//! each name, so under a second one a batch would pass for a resend, and a commit would release unread records.
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::protocol::StrBytes;
 use lane::Lane;
+use records::partitions::whole_of;
 use records::{DEFAULT_NAMESPACE, TopicName};
 use smol_str::SmolStr;
 
@@ -30,10 +34,12 @@ pub fn namespace_of(user: &str) -> Result<SmolStr, Fault> {
 pub fn whole_topic(namespace: &str, name: &str) -> Result<TopicName, Fault> {
     let local = name.strip_suffix(FEED_ENDING).map_or_else(|| name.into(), |prefix| format!("{prefix}*"));
     let topic = TopicName::parse(&format!("{namespace}/{local}")).ok().filter(|_| is_valid(name));
-    topic.ok_or_else(|| {
-        let reason = "a topic's name must have from 1 to 249 letters, digits, dots, hyphens and underscores";
-        Fault::new(Code::InvalidTopicException, reason)
-    })
+    let reason = match topic {
+        Some(topic) if whole_of(name).is_none() => return Ok(topic),
+        Some(_) => "such a name is a partition's; use its topic's name and the partition's number",
+        None => "a topic's name must have from 1 to 249 letters, digits, dots, hyphens and underscores",
+    };
+    Err(Fault::new(Code::InvalidTopicException, reason))
 }
 
 /// The reverse, unless Kafka's clients cannot name the topic.
@@ -41,7 +47,7 @@ pub fn name_of(whole: &TopicName) -> Option<String> {
     let local = whole.local_name();
     let name =
         local.strip_suffix('*').map_or_else(|| local.into(), |prefix| format!("{prefix}{FEED_ENDING}"));
-    (is_valid(&name) && !local.ends_with(FEED_ENDING)).then_some(name)
+    (is_valid(&name) && whole_of(&name).is_none() && !local.ends_with(FEED_ENDING)).then_some(name)
 }
 
 /// One partition of a topic that has so many. A plain topic, which has none, is its own partition 0.
@@ -84,5 +90,15 @@ mod tests {
             assert!(whole_topic("fleet/eu", name).is_err(), "{name}");
         }
         assert_eq!(name_of(&TopicName::parse("plain__feed").unwrap()), None);
+    }
+
+    #[test]
+    fn a_partition_has_no_second_name() {
+        let own = partition_of(&whole_topic("fleet/eu", "scans").unwrap(), 2, 1).unwrap();
+        let refusal = whole_topic("fleet/eu", own.local_name()).unwrap_err();
+        assert_eq!((refusal.code(), name_of(&own)), (Code::InvalidTopicException.code(), None));
+        // No partition has such a number.
+        let dated = whole_topic("fleet/eu", "scans-partition-20270109").unwrap();
+        assert_eq!(name_of(&dated).unwrap(), dated.local_name());
     }
 }
