@@ -68,7 +68,8 @@ pub fn kafka_batch(choices: &mut Choices) {
     let Ok(batch) = ::kafka::batches::Incoming::convert(&batch(choices, 1), &mut (1 << 20), 1 << 19) else {
         return;
     };
-    let (count, entry) = (batch.count(), batch.into_entry("fuzzer", 0, "", Default::default()));
+    let (count, entry) =
+        (batch.count(), batch.into_entry("fuzzer", 0, Default::default(), Default::default()));
     let metadata = entry.metadata().expect("an entry is well formed");
     assert_eq!(metadata.check_claims(entry.payload().expect("so is its size")), Ok(()));
     let payload = entry.fully_uncompressed(&metadata).expect("it can be decompressed");

@@ -42,6 +42,11 @@ impl Fault {
         self.code.is_retriable()
     }
 
+    /// Whether it says that a topic takes no batch, for now or for good.
+    pub(crate) fn bars_producers(&self) -> bool {
+        matches!(self.code, Code::PolicyViolation | Code::NotEnoughReplicas)
+    }
+
     pub(crate) fn reason(&self) -> &str {
         &self.reason
     }
@@ -101,10 +106,10 @@ impl From<&catalogue::Refusal> for Fault {
 impl From<Unplaced> for Fault {
     fn from(why: Unplaced) -> Self {
         match why {
-            Unplaced::UnknownProducer => Self::new(
-                Code::UnknownProducerId,
-                "the partition does not know this producer's earlier batches",
-            ),
+            // Clients just try again at this one. At the next, librdkafka numbers its open batches anew in all partitions.
+            Unplaced::Ahead => {
+                Self::new(Code::NotEnoughReplicas, "an earlier batch of this producer's has yet to be stored")
+            }
             Unplaced::OutOfOrder => Self::new(
                 Code::OutOfOrderSequenceNumber,
                 "this batch does not follow its producer's last one",

@@ -27,6 +27,7 @@ mod homes;
 mod login;
 mod mailbox;
 mod names;
+mod oldest_batch;
 mod port;
 mod publisher;
 mod reader;

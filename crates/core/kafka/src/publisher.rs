@@ -1,70 +1,66 @@
 //! A connection's producer on one partition.
 //!
 //! **A batch that may have been appended is never given a definite refusal.** Its application would take it for unsent.
+//! So before a refused attach fails any batch, the topic is asked which of them are resends of stored ones.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lane::ClientId;
 use ledger::Time;
+use message::Series;
 use probe::Bug;
 use records::TopicName;
-use topics::{Access, Address, ProducerOptions, Request, Role, SendId, Target, Unplaced};
+use topics::{Access, Address, Attachment, ProducerOptions, Request, Role, SendId, Target, Unplaced};
 
-use crate::batches::{Incoming, Numbers};
+use crate::batches::Incoming;
 use crate::context::{Cx, Order};
 use crate::fault::Fault;
 use crate::mailbox::News;
-
-/// A client has no more batches on their way to one partition.
-const UNKNOWN_KEPT: usize = 5;
+use crate::oldest_batch::OldestBatch;
 
 /// The first index of each batch that is stored, or why it may not be, by its ticket.
 pub type Outcomes = BTreeMap<u64, Result<u64, Fault>>;
 
 pub struct Publisher {
     address: Address,
+    topic: TopicName,
     /// What its topic has called it.
     name: String,
-    /// Whether the topic's scale is durable, so that indices may be told.
-    is_located: bool,
-    /// The batches that wait for that, with their tickets.
+    stage: Stage,
+    /// The batches that wait until it may send, with their tickets.
     queued: VecDeque<(u64, Incoming)>,
     /// By their numbers.
     sent: BTreeMap<u64, Sent>,
-    /// The last batches whose producers the topic did not know.
-    unknown: VecDeque<Numbers>,
+    oldest: OldestBatch,
     next_number: u64,
     pub used_at: Time,
 }
 
+enum Stage {
+    /// It waits until it is attached and the topic's scale is durable, so that indices may be told.
+    Starting,
+    Sending,
+    /// Its attach has been refused for this reason, and it has asked about the batches that count as sent.
+    Asking(Fault),
+}
+
 struct Sent {
     ticket: u64,
-    numbers: Option<Numbers>,
+    series: Series,
     /// Its index, once that is known.
     index: Option<u64>,
 }
 
 impl Publisher {
     pub fn open(client: ClientId, id: u64, topic: &TopicName, cx: &mut Cx) -> Self {
-        let options = ProducerOptions {
-            name: None,
-            encrypts: false,
-            has_unmixed_batches: true,
-            reconnections: 0,
-            may_hide_reconnection: false,
-            is_for_wills: false,
-            only_asks: false,
-            access: Access::Shared,
-            exclusive_epoch: None,
-            initial_subscription: None,
-        };
         Self {
-            address: cx.attach(client, id, topic, Role::Producer(options)),
+            address: cx.attach(client, id, topic, role(Vec::new())),
+            topic: topic.clone(),
             name: String::new(),
-            is_located: false,
+            stage: Stage::Starting,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
-            unknown: VecDeque::new(),
+            oldest: OldestBatch::default(),
             next_number: 0,
             used_at: cx.now(),
         }
@@ -76,17 +72,22 @@ impl Publisher {
 
     pub fn push(&mut self, ticket: u64, batch: Incoming, subject: &str, cx: &mut Cx) {
         self.used_at = cx.now();
-        if !self.is_located {
+        if !matches!(self.stage, Stage::Sending) {
             return self.queued.push_back((ticket, batch));
         }
-        let first = self.next_number;
+        let (first, series) = (self.next_number, self.oldest.on_arrival(batch.series(subject)));
         self.next_number += u64::from(batch.count());
-        self.sent.insert(first, Sent { ticket, numbers: batch.numbers(), index: None });
-        let entry = batch.into_entry(&self.name, first, subject, cx.lane.now().wall);
+        self.sent.insert(first, Sent { ticket, series, index: None });
+        let entry = batch.into_entry(&self.name, first, series, cx.lane.now().wall);
         cx.order(Order::Request(
             self.address,
             Request::Send(SendId { first, last: self.next_number - 1 }, Ok(entry)),
         ));
+    }
+
+    /// Notes that a batch for its partition has failed before it came here.
+    pub fn on_unseen_batch(&mut self) {
+        self.oldest = OldestBatch::default();
     }
 
     /// An error means that it is attached no more, and must be [closed](Self::close) with that.
@@ -97,32 +98,43 @@ impl Publisher {
         outcomes: &mut Outcomes,
         cx: &mut Cx,
     ) -> Result<(), Fault> {
-        match news {
-            News::Attached(name) => {
+        match (news, &self.stage) {
+            // The topic has answered for those that are stored. It has not been asked about any that has come since.
+            (News::Attached(_), Stage::Asking(fault)) => {
+                let unstored = std::mem::take(&mut self.sent).into_values();
+                outcomes.extend(unstored.map(|sent| (sent.ticket, Err(fault.clone()))));
+                return Err(Fault::elsewhere());
+            }
+            (News::Attached(name), _) => {
                 self.name = name;
                 cx.order(Order::Request(self.address, Request::Locate(0, Target::End)));
             }
-            News::Located(_) => {
-                self.is_located = true;
+            (News::Located(_), _) => {
+                self.stage = Stage::Sending;
                 for (ticket, batch) in std::mem::take(&mut self.queued) {
                     self.push(ticket, batch, subject, cx);
                 }
             }
-            News::Placed(number, Ok(index)) => {
+            (News::Placed(number, Ok(index)), _) => {
                 _ = self.sent.entry(number).and_modify(|sent| sent.index = Some(index))
             }
-            News::Placed(number, Err(why)) => {
-                let why = if why == Unplaced::UnknownProducer { self.explain_unknown(number) } else { why };
-                self.answer(number, outcomes, |_| Err(why.into()))
+            (News::Placed(number, Err(why)), _) => {
+                self.answer(number, why == Unplaced::Ahead, outcomes, |_| Err(why.into()))
             }
             // The topic has dropped one without an index by some rule for Pulsar's producers.
-            News::Stored(number) => self.answer(number, outcomes, |index| index.ok_or_else(Fault::elsewhere)),
-            News::SendRefused(number, fault) => {
-                self.answer(number, outcomes, |_| Err(fault));
+            (News::Stored(number), _) => {
+                self.answer(number, false, outcomes, |index| index.ok_or_else(Fault::elsewhere))
+            }
+            (News::SendRefused(number, fault), _) => {
+                self.answer(number, false, outcomes, |_| Err(fault));
                 return Err(Fault::elsewhere());
             }
-            News::Detached(fault) => return Err(fault),
-            News::Delivery(..) => unreachable!("a producer is sent nothing"),
+            (News::Detached(fault), Stage::Starting) if fault.bars_producers() => {
+                return self.ask_before_failing(fault, subject, outcomes, cx);
+            }
+            (News::Detached(_), Stage::Asking(_)) => return Err(Fault::elsewhere()),
+            (News::Detached(fault), _) => return Err(fault),
+            (News::Delivery(..), _) => unreachable!("a producer is sent nothing"),
         }
         Ok(())
     }
@@ -139,29 +151,57 @@ impl Publisher {
         cx.order(Order::Request(self.address, Request::Close(0)));
     }
 
-    /// What to say of a batch whose producer's earlier ones the topic does not know.
-    ///
-    /// Only the client knows whether those have had their receipts. If so it may begin again under a new epoch, and if not
-    /// that could store one twice. librdkafka makes this test at `UNKNOWN_PRODUCER_ID`, unless the batch is a resend. Java
-    /// resends at that, and makes the test at `OUT_OF_ORDER_SEQUENCE_NUMBER`. So a resend gets the second.
-    fn explain_unknown(&mut self, number: u64) -> Unplaced {
-        let numbers = self.sent.get(&number).and_then(|sent| sent.numbers);
-        if numbers.is_some_and(|it| self.unknown.contains(&it))
-            && !probe::planted(Bug::UnknownProducerStaysUnknown)
-        {
-            return Unplaced::OutOfOrder;
+    fn ask_before_failing(
+        &mut self,
+        fault: Fault,
+        subject: &str,
+        outcomes: &mut Outcomes,
+        cx: &mut Cx,
+    ) -> Result<(), Fault> {
+        let mut batches = Vec::new();
+        for (ticket, batch) in std::mem::take(&mut self.queued) {
+            if batch.is_idempotent() && !probe::planted(Bug::RefusedAttachFailsResends) {
+                let series = batch.series(subject);
+                self.sent.insert(batches.len() as u64, Sent { ticket, series, index: None });
+                batches.push((series, batch.count()));
+            } else {
+                outcomes.insert(ticket, Err(fault.clone()));
+            }
         }
-        self.unknown.extend(numbers);
-        self.unknown.drain(..self.unknown.len().saturating_sub(UNKNOWN_KEPT));
-        Unplaced::UnknownProducer
+        if batches.is_empty() {
+            return Err(fault);
+        }
+        let (Attachment::Producer(id) | Attachment::Consumer(id)) = self.address.attachment;
+        cx.attach(self.address.client, id, &self.topic, role(batches));
+        self.stage = Stage::Asking(fault);
+        Ok(())
     }
 
     fn answer(
         &mut self,
         number: u64,
+        is_ahead: bool,
         outcomes: &mut Outcomes,
         outcome: impl FnOnce(Option<u64>) -> Result<u64, Fault>,
     ) {
-        outcomes.extend(self.sent.remove(&number).map(|sent| (sent.ticket, outcome(sent.index))));
+        let Some(sent) = self.sent.remove(&number) else { return };
+        self.oldest.on_answer(sent.series, is_ahead);
+        outcomes.insert(sent.ticket, outcome(sent.index));
     }
+}
+
+fn role(asks_about: Vec<(Series, u32)>) -> Role {
+    Role::Producer(ProducerOptions {
+        name: None,
+        encrypts: false,
+        has_unmixed_batches: true,
+        reconnections: 0,
+        may_hide_reconnection: false,
+        is_for_wills: false,
+        only_asks: false,
+        asks_about,
+        access: Access::Shared,
+        exclusive_epoch: None,
+        initial_subscription: None,
+    })
 }

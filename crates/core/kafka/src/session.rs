@@ -164,6 +164,12 @@ impl Session {
         Ok(ticket)
     }
 
+    /// Notes that a batch for this partition has failed before it could be sent.
+    pub fn on_unsent_batch(&mut self, partition: &Partition) {
+        let own = self.publisher_ids.get(partition).and_then(|id| self.publishers.get_mut(id));
+        own.into_iter().for_each(|(publisher, _)| publisher.on_unseen_batch());
+    }
+
     /// Gives every batch for this partition its outcome now.
     pub fn give_up_on(&mut self, partition: &Partition, cx: &mut Cx) {
         if let Some(&id) = self.publisher_ids.get(partition) {

@@ -68,6 +68,11 @@ impl<P: Protocol> Attaching<'_, P> {
     pub fn release(&mut self, shard: ShardId, attaches: impl IntoIterator<Item = WaitingAttach>) {
         for mut waiting in attaches {
             let attach = &waiting.attach;
+            if !attach.asks_about().is_empty() {
+                self.shards
+                    .with_topics(shard, self.now, self.out, |topics, cx| topics.tell_stored(waiting, cx));
+                continue;
+            }
             let open = self.shards.table.get(shard).and_then(OwnedShard::open);
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
             let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));

@@ -103,7 +103,7 @@ pub struct Metadata<'a> {
     /// The bytes of its [index](Self::index), once the broker has added that.
     pub index_bytes: Option<&'a [u8; 8]>,
     /// The bytes of its [series](Self::series).
-    pub series_bytes: Option<&'a [u8; 14]>,
+    pub series_bytes: Option<&'a [u8]>,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -156,7 +156,9 @@ impl<'a> Metadata<'a> {
                     metadata.index_bytes = index.try_into().ok().or(Some(&[0; 8]))
                 }
                 (INDEX, _) => metadata.index_bytes = Some(&[0; 8]),
-                (SERIES, Value::Bytes(series)) => metadata.series_bytes = series.try_into().ok(),
+                (SERIES, Value::Bytes(series)) => {
+                    metadata.series_bytes = Series::fits(series).then_some(series)
+                }
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -237,7 +239,7 @@ impl<'a> Metadata<'a> {
         }
         self.token.inspect(|token| put_bytes(TOKEN, token, out));
         self.transaction.inspect(|id| put_bytes(TRANSACTION, &id[..], out));
-        self.series_bytes.inspect(|series| put_bytes(SERIES, &series[..], out));
+        self.series_bytes.inspect(|series| put_bytes(SERIES, series, out));
         let uuid = self.chunk.map(|chunk| chunk.uuid);
         for (tag, bytes) in
             [(PARTITION_KEY, self.partition_key), (ORDERING_KEY, self.ordering_key), (CHUNK_UUID, uuid)]

@@ -113,9 +113,15 @@ pub enum Bug {
     /// A commit holds nothing in a partition that has never had a client.
     #[strum(props(caught_by = "a_commit_holds_a_partition_that_has_never_been_used"))]
     UnusedPartitionIsNotHeld,
-    /// A producer that its topic has forgotten is never told what makes Java's begin again.
-    #[strum(props(caught_by = "a_forgotten_producer_is_led_to_a_new_epoch"))]
+    /// A producer that its topic has forgotten is never taken up again.
+    #[strum(props(caught_by = "a_forgotten_producer_is_taken_up_at_its_oldest_batch"))]
     UnknownProducerStaysUnknown,
+    /// A batch of Kafka's is taken for a resend by its numbers alone.
+    #[strum(props(caught_by = "other_records_under_a_stored_batchs_numbers_get_no_receipt"))]
+    NumbersMakeAResend,
+    /// The batches of a producer of Kafka's whose attach is refused fail, even if they are stored.
+    #[strum(props(caught_by = "a_stored_batch_gets_its_receipt_from_a_topic_that_refuses_producers"))]
+    RefusedAttachFailsResends,
     /// A resend from before its producer's last five batches is taken to be out of order.
     #[strum(props(caught_by = "a_resend_from_before_the_last_five_batches_counts_as_stored"))]
     OldResendIsOutOfOrder,

@@ -263,6 +263,7 @@ fn attach_producer(client: ClientId, request: Producer) -> Result<Parsed, Box<Co
         may_hide_reconnection: request.request_id > 0 && request.encrypted.is_none(),
         is_for_wills: false,
         only_asks: request.properties.iter().any(|pair| pair.key == pulsar_wire::Producer::ONLY_ASKS),
+        asks_about: Vec::new(),
         exclusive_epoch: request.topic_epoch,
         initial_subscription: request.initial_subscription.filter(|name| !name.is_empty()),
     };

@@ -218,6 +218,11 @@ impl Topics {
         attach::attach(self.ready(), waiting, cx);
     }
 
+    /// Answers an attach that only [asks about](crate::Attach::asks_about) batches. The shard must be ready.
+    pub fn tell_stored(&mut self, waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {
+        crate::operations::publish::tell_stored(self.ready(), waiting, cx);
+    }
+
     /// An attach has come for an address that is in use. Call it at once, since [`Self::attach`] may follow much later.
     pub fn note_repeat(&mut self, address: Address, cx: &mut Context<impl Log, impl Events>) {
         attach_producer::note_repeat(&mut self.shard, address, cx);

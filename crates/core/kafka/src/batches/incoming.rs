@@ -30,10 +30,11 @@ pub struct Incoming {
     /// The latest of its records' times, if any has one.
     time: Option<u64>,
     numbers: Option<Numbers>,
+    digest: u32,
 }
 
 /// A producer's ID and epoch, and a batch's first sequence number.
-pub type Numbers = (i64, u16, u32);
+type Numbers = (i64, u16, u32);
 
 impl Incoming {
     /// Converts what a request has for one partition. `room` is what its batches may still take uncompressed, and
@@ -79,7 +80,7 @@ impl Incoming {
         if count > BATCH_MESSAGES_MAX {
             return Err(too_large());
         }
-        let (mut payload, time) =
+        let (mut payload, time, digest) =
             transcribe(&records, count, first_time).ok_or(invalid("a record is malformed"))?;
         // A delivery of a batch that is acked in part lists its messages, and that list must fit too.
         let stored_max = stored_max.saturating_sub(count as usize / 5);
@@ -91,7 +92,7 @@ impl Incoming {
             payload = lz4_flex::block::compress(&payload);
         }
         let numbers = (producer >= 0).then_some((producer, epoch.cast_unsigned(), first.cast_unsigned()));
-        let incoming = Self { payload, uncompressed_size, count, time, numbers };
+        let incoming = Self { payload, uncompressed_size, count, time, numbers, digest };
         if incoming.bytes() > stored_max { Err(too_large()) } else { Ok(incoming) }
     }
 
@@ -105,24 +106,23 @@ impl Incoming {
         self.payload.len()
     }
 
-    /// What a resend of it has too, if its producer is idempotent.
-    pub fn numbers(&self) -> Option<Numbers> {
-        self.numbers
-    }
-
     /// Whether its resends can be recognised.
     pub fn is_idempotent(&self) -> bool {
         self.numbers.is_some()
     }
 
-    /// The entry, as the producer with this name sends it under this number. It has come with a token of this `subject`.
-    pub fn into_entry(self, producer_name: &str, sequence_id: u64, subject: &str, now: WallTime) -> Body {
-        let series = self.numbers.map_or_else(Series::default, |(id, epoch, first)| {
+    /// Where it lies among its producer's batches. It has come with a token of this `subject`.
+    pub fn series(&self, subject: &str) -> Series {
+        self.numbers.map_or_else(Series::default, |(id, epoch, first)| {
             // Nobody can have another subject's batch taken for a resend, even if it has learnt that one's ID.
             let producer =
                 siphasher::sip::SipHasher13::new_with_keys(id.cast_unsigned(), 0).hash(subject.as_bytes());
-            Series { producer: producer.max(1), epoch, first }
-        });
+            Series { producer: producer.max(1), epoch, first, digest: self.digest.max(1), is_oldest: false }
+        })
+    }
+
+    /// The entry, as the producer with this name sends it under this number.
+    pub fn into_entry(self, producer_name: &str, sequence_id: u64, series: Series, now: WallTime) -> Body {
         let metadata = Metadata {
             producer_name,
             sequence_id,
@@ -139,13 +139,15 @@ impl Incoming {
     }
 }
 
-/// The payload of a batch with these records, and the latest of their times.
-fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8>, Option<u64>)> {
+/// The payload of a batch with these records, the latest of their times, and their [digest](Series::digest).
+fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8>, Option<u64>, u32)> {
     let mut payload = Vec::with_capacity(records.len() + 12 * records.len().min(count as usize));
     let (mut latest, mut properties) = (None, Vec::<[&[u8]; 2]>::new());
+    let mut digest = 0;
     for place in 0..count {
         let mut record = varint::take_bytes(&mut records)??.get(1..)?;
         let event_time = u64::try_from(first_time.wrapping_add(varint::take(&mut record)?)).ok();
+        digest = crc32c::crc32c_append(digest, record);
         (varint::take(&mut record)? == i64::from(place)).then_some(())?;
         let (key, value) = (varint::take_bytes(&mut record)?, varint::take_bytes(&mut record)?);
         properties.clear();
@@ -170,5 +172,5 @@ fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8
         part.append_to(&properties, &mut payload);
         latest = latest.max(event_time);
     }
-    records.is_empty().then_some((payload, latest))
+    records.is_empty().then_some((payload, latest, digest))
 }

@@ -5,7 +5,7 @@ mod incoming;
 mod outgoing;
 mod varint;
 
-pub use self::incoming::{Incoming, Numbers};
+pub use self::incoming::Incoming;
 pub use self::outgoing::{Outgoing, Record};
 
 const MAGIC: u8 = 2;

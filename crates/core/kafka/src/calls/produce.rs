@@ -50,12 +50,14 @@ impl Produce {
             if !(-1..=1).contains(&request.acks) {
                 return Err(Code::InvalidRequiredAcks.into());
             }
-            let batch = Incoming::convert(records, &mut room, message_bytes_max)?;
+            let partition = (name.into(), index);
+            let batch = Incoming::convert(records, &mut room, message_bytes_max)
+                .inspect_err(|_| session.on_unsent_batch(&partition))?;
             if !batch.is_idempotent() {
                 cx.sockets.count_unprotected(batch.count().into());
             }
             bytes += batch.bytes();
-            session.produce(&(name.into(), index), batch, cx)
+            session.produce(&partition, batch, cx)
         };
         let topics = request.topic_data.iter().map(|topic| {
             let each = topic.partition_data.iter().map(|it| {

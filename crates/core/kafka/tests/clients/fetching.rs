@@ -96,7 +96,9 @@ fn a_client_of_pulsars_cannot_have_a_batch_taken_for_a_resend() {
         &mut (1 << 20),
         1 << 20,
     );
-    let forged = sent.unwrap().into_entry("", 0, "", Default::default());
+    let sent = sent.unwrap();
+    let series = sent.series("");
+    let forged = sent.into_entry("", 0, series, Default::default());
     send_with_pulsar(&mut rig, forged.metadata().unwrap(), forged.payload().unwrap());
     assert_eq!(receipt(caller.ask(&mut rig, &batch(7, 0..1))), (0, 1));
 }

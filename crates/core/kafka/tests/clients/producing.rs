@@ -1,6 +1,11 @@
 use kafka_protocol::ResponseError as Code;
 
+use topics::admin::{Request, RequestId, Verb};
+
 use super::*;
+
+/// Clients just send the batch again.
+const AHEAD: i16 = 19;
 
 #[test]
 fn a_resend_gets_its_first_offset_from_any_owner_and_is_stored_once() {
@@ -25,7 +30,7 @@ fn a_second_batch_is_not_stored_before_the_first() {
         let (mut rig, mut caller) = begin();
         [2..3, 0..2].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))))
     });
-    assert_eq!(receipts[0], [(Code::UnknownProducerId.code(), -1), (0, 0)]);
+    assert_eq!(receipts[0], [(AHEAD, -1), (0, 0)]);
     assert_eq!(receipts[1][0], (0, 0));
 }
 
@@ -93,11 +98,81 @@ fn a_resend_from_before_the_last_five_batches_counts_as_stored() {
 }
 
 #[test]
-fn a_forgotten_producer_is_led_to_a_new_epoch() {
-    let codes = with_and_without(Bug::UnknownProducerStaysUnknown, || {
+fn a_batch_that_has_overtaken_another_is_only_sent_again() {
+    let (mut rig, mut caller) = begin();
+    caller.ask(&mut rig, &batch(7, 0..1));
+    let mut damaged = kafka::batch(7, 1, [Bytes::from("1")]).to_vec();
+    damaged[62] ^= 1;
+    for _ in 0..5 {
+        caller.ask(&mut rig, &kafka::produce(TOPIC, damaged.clone().into()));
+        assert_eq!(receipt(caller.ask(&mut rig, &batch(7, 2..3))), (AHEAD, -1));
+    }
+    assert_eq!([1..2, 2..3].map(|it| receipt(caller.ask(&mut rig, &batch(7, it)))), [(0, 1), (0, 2)]);
+}
+
+#[test]
+fn a_batch_whose_predecessor_was_given_up_is_out_of_order() {
+    let (mut rig, mut caller) = begin();
+    caller.ask(&mut rig, &batch(7, 0..1));
+    let codes = [(); 3].map(|()| receipt(caller.ask(&mut rig, &batch(7, 2..3))).0);
+    assert_eq!(codes, [AHEAD, AHEAD, Code::OutOfOrderSequenceNumber.code()]);
+}
+
+#[test]
+fn a_forgotten_producer_is_taken_up_at_its_oldest_batch() {
+    let rounds = with_and_without(Bug::UnknownProducerStaysUnknown, || {
         let (mut rig, mut caller) = begin();
-        [40..42, 42..43, 40..42].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))).0)
+        // The later batch comes first, as after a move.
+        assert_eq!(receipt(caller.ask(&mut rig, &batch(7, 42..43))), (AHEAD, -1));
+        [(); 3].map(|()| [40..42, 42..43].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers)))))
     });
-    let unknown = Code::UnknownProducerId.code();
-    assert_eq!(codes, [[unknown, unknown, Code::OutOfOrderSequenceNumber.code()], [unknown; 3]]);
+    let refused = [(AHEAD, -1); 2];
+    assert_eq!(rounds, [[refused, refused, [(0, 0), (0, 2)]], [refused; 3]]);
+}
+
+#[test]
+fn a_batch_from_before_its_producer_was_taken_up_is_never_called_stored() {
+    let (mut rig, mut caller) = begin();
+    caller.ask(&mut rig, &batch(-1, 0..100));
+    for first in [40, 40].into_iter().chain(40..50) {
+        caller.ask(&mut rig, &batch(7, first..first + 1));
+    }
+    for _ in 0..3 {
+        assert_eq!(
+            [39..40, 40..41].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))).0),
+            [Code::OutOfOrderSequenceNumber.code(), Code::DuplicateSequenceNumber.code()]
+        );
+        caller = take_over(&mut rig);
+    }
+}
+
+#[test]
+fn a_stored_batch_gets_its_receipt_from_a_topic_that_refuses_producers() {
+    let receipts = with_and_without(Bug::RefusedAttachFailsResends, || {
+        let (mut rig, mut caller) = begin();
+        caller.ask(&mut rig, &batch(7, 0..2));
+        let topic = records::TopicName::parse(TOPIC).unwrap();
+        let request = Request { topic, verb: Verb::Terminate };
+        rig.input(pulsar::Input::Cluster(lane::Input::Admin(RequestId(1), request)));
+        (0..4).for_each(|_| rig.tick(None));
+        let mut caller = take_over(&mut rig);
+        [0..2, 2..3].map(|numbers| receipt(caller.ask(&mut rig, &batch(7, numbers))))
+    });
+    let refused = (Code::PolicyViolation.code(), -1);
+    assert_eq!(receipts, [[(0, 0), refused], [refused; 2]]);
+}
+
+#[test]
+fn other_records_under_a_stored_batchs_numbers_get_no_receipt() {
+    let codes = with_and_without(Bug::NumbersMakeAResend, || {
+        let (mut rig, mut caller) = begin();
+        caller.ask(&mut rig, &batch(7, 0..1));
+        let other = kafka::produce(TOPIC, kafka::batch(7, 0, [Bytes::from("another")]));
+        [(); 3].map(|()| {
+            let code = receipt(caller.ask(&mut rig, &other)).0;
+            caller = take_over(&mut rig);
+            code
+        })
+    });
+    assert_eq!(codes, [[Code::OutOfOrderSequenceNumber.code(); 3], [0; 3]]);
 }

@@ -168,6 +168,7 @@ impl Publishers {
             reconnections: 0,
             may_hide_reconnection: false,
             only_asks: false,
+            asks_about: Vec::new(),
             is_for_wills,
             access: Access::Shared,
             exclusive_epoch: None,

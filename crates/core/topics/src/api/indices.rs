@@ -75,9 +75,9 @@ impl Scale {
 /// Why a batch of an idempotent producer is not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unplaced {
-    /// The topic does not know what the producer has sent before it.
-    UnknownProducer,
-    /// It does not follow the producer's last batch.
+    /// The topic lacks an earlier batch of its producer's, which may yet come.
+    Ahead,
+    /// It does not follow the producer's last batch, and never will.
     OutOfOrder,
     /// It is stored already, at an index that is no longer known.
     StoredBefore,

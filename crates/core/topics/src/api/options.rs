@@ -57,6 +57,9 @@ pub struct ProducerOptions {
     pub is_for_wills: bool,
     /// Whether it only wants its name's last sequence ID. It can send nothing, so it passes limits too.
     pub only_asks: bool,
+    /// Batches of Kafka's, each with its count. If there are any, it does not attach, and nothing refuses it. Each that is
+    /// stored is answered as a resend, under its place in this list. [`Done`](super::Event::Done) follows those.
+    pub asks_about: Vec<(message::Series, u32)>,
     /// Whether it tolerates other producers.
     pub access: Access,
     /// The epoch at which it last had exclusive access. Without such access it only shows that the producer returns.
@@ -165,12 +168,20 @@ pub enum StartAt {
 }
 
 impl Attach {
+    /// The batches that it [asks about](ProducerOptions::asks_about).
+    pub fn asks_about(&self) -> &[(message::Series, u32)] {
+        if let Role::Producer(options) = &self.role { &options.asks_about } else { &[] }
+    }
+
     /// The memory that the request takes while it waits.
     pub(crate) fn bytes(&self) -> usize {
         let pairs = |pairs: &[(String, String)]| pairs.iter().map(pair_bytes).sum::<usize>();
         let schema = self.schema.as_ref().map_or(0, |it| it.bytes() + size_of_val(&it.properties[..]));
         let names = match &self.role {
-            Role::Producer(it) => it.name.iter().chain(&it.initial_subscription).map(String::len).sum(),
+            Role::Producer(it) => {
+                let names = it.name.iter().chain(&it.initial_subscription).map(String::len);
+                names.sum::<usize>() + size_of_val(&it.asks_about[..])
+            }
             Role::Consumer(it) => it.subscription.len() + pairs(&it.subscription_properties),
         };
         size_of::<Self>() + self.topic.as_str().len() + schema + names + self.kept_bytes()

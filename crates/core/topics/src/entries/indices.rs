@@ -14,7 +14,7 @@ use probe::Bug;
 use super::offset::Offset;
 use super::sequences::{Judgement, Sequences};
 use crate::api::{BATCH_BITS, Scale};
-use crate::stored::{EntriesRecord, Record, SavedBatch};
+use crate::stored::{EntriesRecord, KnownBatch, Record};
 
 /// An era has this many bits of indices. There are 1,025 at most, so an index fits a signed number.
 const ERA_BITS: u32 = 52;
@@ -161,14 +161,13 @@ impl Indices {
 
     /// Notes the entry at `index`, if it is such a batch.
     pub fn note_series(&mut self, index: u64, metadata: &Metadata) {
-        if let Some(Series { producer: producer @ 1.., epoch, first }) = metadata.series() {
-            let batch = SavedBatch { producer, epoch, first, count: metadata.message_count(), index };
-            self.sequences.note(batch, self.confirmed);
+        if let Some(series) = metadata.series().filter(|series| series.producer != 0) {
+            self.sequences.note(series, metadata.message_count(), index, self.confirmed);
         }
     }
 
-    pub fn load_batch(&mut self, batch: SavedBatch) {
-        self.sequences.load(batch, self.confirmed);
+    pub fn load_batch(&mut self, known: KnownBatch) {
+        self.sequences.load(known, self.confirmed);
     }
 
     /// That through which the topic's namespace pays for them, if there are any.
@@ -187,8 +186,8 @@ impl Indices {
     }
 }
 
-fn record_of(batch: SavedBatch) -> Record {
-    Record::Entries(EntriesRecord::Batch(batch))
+fn record_of(known: KnownBatch) -> Record {
+    Record::Entries(EntriesRecord::Sequenced(known))
 }
 
 /// The first index of the era in which a generation lies.

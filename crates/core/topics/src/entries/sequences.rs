@@ -1,8 +1,9 @@
 //! What a topic knows of the last batches of each idempotent producer of Kafka's.
 //!
-//! **A batch is stored only if it is the next of its producer's**, counting those that are not confirmed yet. So what is
-//! stored of a producer has no gap and no repeat. A producer that is not known must begin at 0: its first batch may have
-//! been refused, and to take its second would have the first's resend mistaken for an old one.
+//! **A batch is called a resend only if it is stored, and is stored only if no earlier one of its producer's can still
+//! come.** That holds for the next of its numbers, counting batches that are not confirmed yet. One that is further ahead
+//! has, as far as the topic can know, only overtaken another. Where the topic may have lost or forgotten the earlier ones,
+//! it takes the producer up again at the oldest batch that the producer has. It calls none before that a resend.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use probe::Bug;
 use smallvec::SmallVec;
 
 use crate::api::Unplaced;
-use crate::stored::SavedBatch;
+use crate::stored::{KnownBatch, SavedBatch};
 
 /// No client has more batches on their way to one partition.
 const BATCHES_KEPT: usize = 5;
@@ -36,57 +37,69 @@ pub enum Judgement {
 #[derive(Debug, Default)]
 pub struct Sequences {
     /// Each producer's last confirmed batches, and all that follow those. None is empty.
-    batches: BTreeMap<u64, SmallVec<[SavedBatch; BATCHES_KEPT]>>,
+    batches: BTreeMap<u64, SmallVec<[KnownBatch; BATCHES_KEPT]>>,
     /// Those that the state ledger lacks, by their indices.
-    unsaved: VecDeque<SavedBatch>,
+    unsaved: VecDeque<KnownBatch>,
     /// Where the confirmed indices ended at one time, and how long ago that was.
     ageing: (u64, Duration),
     charge: Option<Charge>,
 }
 
 impl Sequences {
-    /// Judges a batch of so many messages. Batches may have been lost after any whose index is below `era`.
-    pub fn judge(&self, series: Series, count: u32, era: u64) -> Judgement {
-        let Series { producer, epoch, first } = series;
-        let Some(batches) = self.batches.get(&producer) else {
-            let may_begin = first == 0 || probe::planted(Bug::UnknownProducerBeginsAnywhere);
-            return if may_begin {
-                Judgement::Next(true)
-            } else {
-                Judgement::Refused(Unplaced::UnknownProducer)
-            };
+    /// Judges a batch of so many messages. Batches may have been lost after any whose index is below `leapt_to`.
+    pub fn judge(&self, series: Series, count: u32, leapt_to: u64) -> Judgement {
+        let Series { producer, epoch, first, digest, is_oldest } = series;
+        let Some(kept) = self.batches.get(&producer) else {
+            let may_begin = first == 0 || is_oldest || probe::planted(Bug::UnknownProducerBeginsAnywhere);
+            return if may_begin { Judgement::Next(true) } else { Judgement::Refused(Unplaced::Ahead) };
         };
-        if let Some(same) = batches.iter().find(|it| (it.epoch, it.first, it.count) == (epoch, first, count))
-        {
-            return Judgement::Resend(same.index);
+        // Some clients give a batch the numbers of one that has failed, although that may be stored.
+        let is_same = |known: &&KnownBatch| {
+            (known.batch.epoch, known.batch.first, known.batch.count) == (epoch, first, count)
+                && (known.digest == digest || known.digest == 0 || probe::planted(Bug::NumbersMakeAResend))
+        };
+        if let Some(same) = kept.iter().find(is_same) {
+            return Judgement::Resend(same.batch.index);
         }
-        let last = batches.last().expect("a producer is known by its batches");
-        let expected = if epoch == last.epoch { last.first.wrapping_add(last.count) % NUMBERS } else { 0 };
+        let last = kept.last().expect("a producer is known by its batches").batch;
+        let expected = if epoch == last.epoch { end_of(last) } else { 0 };
         if epoch < last.epoch {
             Judgement::Refused(Unplaced::OldEpoch)
         } else if first == expected {
             Judgement::Next(false)
-        } else if epoch == last.epoch && is_behind(first, count, last) {
-            Judgement::OldResend
-        } else if last.index < era {
-            Judgement::Refused(Unplaced::UnknownProducer)
+        } else if epoch == last.epoch && distance(expected, first) >= NUMBERS / 2 {
+            if is_in_run(first, count, kept) {
+                Judgement::OldResend
+            } else {
+                Judgement::Refused(Unplaced::OutOfOrder)
+            }
+        } else if !is_oldest {
+            Judgement::Refused(Unplaced::Ahead)
+        } else if last.index < leapt_to {
+            Judgement::Next(false)
         } else {
             Judgement::Refused(Unplaced::OutOfOrder)
         }
     }
 
-    /// Takes a batch that is appended or replayed. Those with an index below `confirmed` are confirmed.
-    pub fn note(&mut self, batch: SavedBatch, confirmed: u64) {
-        self.unsaved.push_back(batch);
-        self.load(batch, confirmed);
+    /// Takes a batch of so many messages that is appended or replayed at `index`. Those below `confirmed` are confirmed.
+    pub fn note(&mut self, series: Series, count: u32, index: u64, confirmed: u64) {
+        let Series { producer, epoch, first, digest, .. } = series;
+        let last = self.batches.get(&producer).and_then(|kept| kept.last());
+        let run = last
+            .filter(|last| (last.batch.epoch, end_of(last.batch)) == (epoch, first))
+            .map_or(0, |last| last.run.saturating_add(last.batch.count));
+        let known = KnownBatch { batch: SavedBatch { producer, epoch, first, count, index }, digest, run };
+        self.unsaved.push_back(known);
+        self.load(known, confirmed);
     }
 
     /// The same, for one that the state ledger has.
-    pub fn load(&mut self, batch: SavedBatch, confirmed: u64) {
-        let batches = self.batches.entry(batch.producer).or_default();
-        batches.push(batch);
-        let surplus = batches.partition_point(|it| it.index < confirmed).saturating_sub(BATCHES_KEPT);
-        batches.drain(..surplus);
+    pub fn load(&mut self, known: KnownBatch, confirmed: u64) {
+        let kept = self.batches.entry(known.batch.producer).or_default();
+        kept.push(known);
+        let surplus = kept.partition_point(|it| it.batch.index < confirmed).saturating_sub(BATCHES_KEPT);
+        kept.drain(..surplus);
     }
 
     /// Forgets the producers that have sent nothing for once to twice `memory`. It adds up the time that has `passed`,
@@ -95,7 +108,7 @@ impl Sequences {
         self.ageing.1 += passed;
         if self.ageing.1 >= memory {
             let (old_end, _) = std::mem::replace(&mut self.ageing, (confirmed, Duration::ZERO));
-            self.batches.retain(|_, batches| batches.last().is_some_and(|it| it.index >= old_end));
+            self.batches.retain(|_, batches| batches.last().is_some_and(|it| it.batch.index >= old_end));
         }
     }
 
@@ -114,39 +127,60 @@ impl Sequences {
     }
 
     /// The next confirmed batch that the state ledger lacks.
-    pub fn take_change(&mut self, confirmed: u64) -> Option<SavedBatch> {
-        self.unsaved.pop_front_if(|batch| batch.index < confirmed)
+    pub fn take_change(&mut self, confirmed: u64) -> Option<KnownBatch> {
+        self.unsaved.pop_front_if(|it| it.batch.index < confirmed)
     }
 
     /// The batches for a snapshot.
-    pub fn save(&self, confirmed: u64) -> impl Iterator<Item = SavedBatch> {
+    pub fn save(&self, confirmed: u64) -> impl Iterator<Item = KnownBatch> {
         self.batches.values().flat_map(move |batches| {
-            let end = batches.partition_point(|it| it.index < confirmed);
+            let end = batches.partition_point(|it| it.batch.index < confirmed);
             batches[end.saturating_sub(BATCHES_KEPT)..end].iter().copied()
         })
     }
 }
 
-/// Whether a batch ends where the `last` one begins, or before. Numbers wrap, but no producer has sent more messages than its
-/// topic has indices.
-fn is_behind(first: u32, count: u32, last: &SavedBatch) -> bool {
-    let distance = last.first.wrapping_sub(first) % NUMBERS;
-    (count..NUMBERS / 2).contains(&distance)
-        && u64::from(distance) <= last.index
-        && !probe::planted(Bug::OldResendIsOutOfOrder)
+/// The number that follows a batch.
+fn end_of(batch: SavedBatch) -> u32 {
+    batch.first.wrapping_add(batch.count) % NUMBERS
+}
+
+/// How far the second number lies ahead of the first. Numbers wrap.
+fn distance(from: u32, to: u32) -> u32 {
+    to.wrapping_sub(from) % NUMBERS
+}
+
+/// Whether a batch lies among the numbers that are stored without a gap, and wholly before the batches that are `kept`.
+/// A resend of one of those would have its bounds and its digest.
+fn is_in_run(first: u32, count: u32, kept: &[KnownBatch]) -> bool {
+    let run = kept.iter().rposition(|it| it.run == 0).unwrap_or(0);
+    let epoch = kept.last().map(|last| last.batch.epoch);
+    kept[run..].iter().find(|it| Some(it.batch.epoch) == epoch).is_some_and(|oldest| {
+        (count..=oldest.run.min(NUMBERS / 2)).contains(&distance(first, oldest.batch.first))
+            && !probe::planted(Bug::OldResendIsOutOfOrder)
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const AHEAD: Judgement = Judgement::Refused(Unplaced::Ahead);
+    const OUT_OF_ORDER: Judgement = Judgement::Refused(Unplaced::OutOfOrder);
+
     fn series(epoch: u16, first: u32) -> Series {
-        Series { producer: 7, epoch, first }
+        Series { producer: 7, epoch, first, digest: 9, is_oldest: false }
     }
 
+    fn oldest(epoch: u16, first: u32) -> Series {
+        Series { is_oldest: true, ..series(epoch, first) }
+    }
+
+    /// The producer has sent the 40 messages before this batch too.
     fn after(first: u32, count: u32) -> Sequences {
         let mut sequences = Sequences::default();
-        sequences.note(SavedBatch { producer: 7, epoch: 1, first, count, index: 40 }, 0);
+        let batch = SavedBatch { producer: 7, epoch: 1, first, count, index: 40 };
+        sequences.load(KnownBatch { batch, digest: 9, run: 40 }, 0);
         sequences
     }
 
@@ -156,33 +190,58 @@ mod tests {
         assert_eq!(sequences.judge(series(1, 13), 2, 0), Judgement::Next(false));
         assert_eq!(sequences.judge(series(2, 0), 2, 0), Judgement::Next(false));
         assert_eq!(sequences.judge(series(1, 10), 3, 0), Judgement::Resend(40));
-        for (epoch, first, why) in
-            [(1, 14, Unplaced::OutOfOrder), (2, 13, Unplaced::OutOfOrder), (0, 13, Unplaced::OldEpoch)]
-        {
-            assert_eq!(sequences.judge(series(epoch, first), 2, 0), Judgement::Refused(why));
+        assert_eq!(sequences.judge(series(0, 13), 2, 0), Judgement::Refused(Unplaced::OldEpoch));
+        for (epoch, first) in [(1, 14), (2, 13)] {
+            assert_eq!(sequences.judge(series(epoch, first), 2, 0), AHEAD);
+            assert_eq!(sequences.judge(oldest(epoch, first), 2, 0), OUT_OF_ORDER);
         }
         assert_eq!(after(NUMBERS - 2, 3).judge(series(1, 1), 1, 0), Judgement::Next(false));
     }
 
     #[test]
     fn only_a_batch_that_lies_wholly_behind_the_last_is_an_old_resend() {
-        let out_of_order = Judgement::Refused(Unplaced::OutOfOrder);
         assert_eq!(after(10, 3).judge(series(1, 4), 6, 0), Judgement::OldResend);
-        assert_eq!(after(10, 3).judge(series(1, 4), 7, 0), out_of_order);
-        assert_eq!(after(10, 3).judge(series(2, 4), 6, 0), out_of_order);
+        assert_eq!(after(10, 3).judge(series(1, 4), 7, 0), OUT_OF_ORDER);
+        assert_eq!(after(10, 3).judge(oldest(2, 4), 6, 0), OUT_OF_ORDER);
         assert_eq!(after(10, 3).judge(series(1, NUMBERS - 5), 6, 0), Judgement::OldResend);
-        assert_eq!(after(10, 3).judge(series(1, NUMBERS - 100), 6, 0), out_of_order);
-        assert_eq!(after(NUMBERS - 9, 3).judge(series(1, 2), 1, 0), out_of_order);
+        assert_eq!(after(10, 3).judge(series(1, NUMBERS - 100), 6, 0), OUT_OF_ORDER);
+        assert_eq!(after(NUMBERS - 9, 3).judge(oldest(1, 2), 1, 0), OUT_OF_ORDER);
+    }
+
+    #[test]
+    fn other_records_under_the_numbers_of_kept_batches_are_no_resend() {
+        let mut sequences = after(10, 3);
+        sequences.note(series(1, 13), 1, 43, 0);
+        assert_eq!(sequences.judge(Series { digest: 8, ..series(1, 10) }, 3, 0), OUT_OF_ORDER);
+        assert_eq!(sequences.judge(series(1, 10), 2, 0), OUT_OF_ORDER);
     }
 
     #[test]
     fn a_gap_that_a_loss_explains_is_not_the_producers_fault() {
-        assert_eq!(after(10, 3).judge(series(1, 20), 2, 41), Judgement::Refused(Unplaced::UnknownProducer));
+        assert_eq!(after(10, 3).judge(series(1, 20), 2, 41), AHEAD);
+        assert_eq!(after(10, 3).judge(oldest(1, 20), 2, 41), Judgement::Next(false));
+    }
+
+    #[test]
+    fn nothing_from_before_a_producer_was_taken_up_is_a_resend() {
+        for mut sequences in [Sequences::default(), after(10, 3)] {
+            for first in 20..40 {
+                sequences.note(series(1, first), 1, u64::from(first) + 100, u64::MAX);
+                let mut successor = Sequences::default();
+                sequences.save(u64::MAX).for_each(|known| successor.load(known, u64::MAX));
+                assert_eq!(successor.judge(oldest(1, 19), 1, 41), OUT_OF_ORDER);
+                assert!(matches!(
+                    successor.judge(series(1, 20), 1, 41),
+                    Judgement::Resend(120) | Judgement::OldResend
+                ));
+            }
+        }
     }
 
     #[test]
     fn a_producer_whose_batch_is_on_its_way_is_neither_forgotten_nor_saved() {
-        let mut sequences = after(0, 3);
+        let mut sequences = Sequences::default();
+        sequences.note(series(1, 0), 3, 40, 0);
         let memory = Duration::from_secs(10);
         (0..3).for_each(|_| sequences.age(memory, memory, 40));
         assert_eq!((sequences.take_change(40), sequences.save(40).count()), (None, 0));
@@ -191,6 +250,6 @@ mod tests {
         sequences.age(memory / 2, memory, 43);
         assert_eq!(sequences.judge(series(1, 3), 1, 0), Judgement::Next(false));
         sequences.age(memory / 2, memory, 43);
-        assert_eq!(sequences.judge(series(1, 3), 1, 0), Judgement::Refused(Unplaced::UnknownProducer));
+        assert_eq!(sequences.judge(series(1, 3), 1, 0), AHEAD);
     }
 }

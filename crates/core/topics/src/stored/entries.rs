@@ -44,11 +44,32 @@ pub enum EntriesRecord {
     Indexed(Scale),
     /// The index of the message at the checkpoint.
     NextIndex(u64),
-    /// A batch before the checkpoint, from an idempotent producer of Kafka's.
+    /// A batch before the checkpoint, from an idempotent producer of Kafka's. `Sequenced` has replaced this.
     Batch(SavedBatch),
     /// The shard's topics were last gathered from a broken state in this era. It is written about the first topic, and
     /// outlives it.
     SalvagedIn(u16),
+    /// A batch before the checkpoint, from an idempotent producer of Kafka's.
+    Sequenced(KnownBatch),
+}
+
+/// What tells the resends of a batch, and of those before it, from new ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownBatch {
+    /// Its numbers.
+    pub batch: SavedBatch,
+    /// That of its series.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u32,
+    /// At least so many messages of its producer's epoch are stored just before it, without a gap in their numbers.
+    pub run: u32,
+}
+
+impl From<SavedBatch> for KnownBatch {
+    /// Those records were written when every producer began at 0. None has sent more messages than its topic has indices.
+    fn from(batch: SavedBatch) -> Self {
+        Self { batch, digest: 0, run: batch.index.try_into().unwrap_or(u32::MAX) }
+    }
 }
 
 /// A batch, with its [series](message::Series).

@@ -22,6 +22,7 @@ pub use self::confirmation::published;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new, in_turn};
 pub use self::refusals::{fail_send, refuse_resumably, resume};
+pub use self::series::tell_stored;
 use super::feed;
 use crate::api::Events;
 use crate::entries::Summary;
@@ -36,6 +37,7 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     }
     let metadata = match admission::inspect(&body, &shard.table[incoming.ledger].name, &cx.shared.policies) {
         Ok(metadata) => metadata,
+        Err(_) if series::answer_if_stored(shard, incoming, &body, cx) => return,
         Err(unfit) => return admission::turn_down(shard, incoming, unfit, cx),
     };
     if let Some(body) = admission::normalise(shard, incoming, &metadata, &body, cx.shared) {
