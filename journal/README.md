@@ -15,7 +15,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [large entries written once](written-once.md) and [copied once](copied-once.md), [syncs by the load](syncs-by-load.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [regions](regions.md), [retention](retention.md), [one backlog](one-backlog.md), [counting drops](counting-drops.md), [the owners of state](owners-of-state.md), [lag by name](lag-by-name.md), [caps](caps.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the upgrade level](upgrade-level.md), [the agreed time](agreed-time.md), [the roll call](roll-call.md), [joins and polls](joins-and-polls.md), [the rebuild](rebuild.md), [one catalogue](one-catalogue.md), [schemas without etcd](schemas-without-etcd.md), [interrupted requests](interrupted-requests.md), [merges](merges.md), [returning producers and their pages](returning-producers-and-pages.md), [the archive](archive.md), [packs by time](packs-by-time.md), [history in the bucket](history-in-the-bucket.md), [quiet uploads](quiet-uploads.md), [backups](backup.md), [a far rack](far-rack.md), [the scrub](scrub.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [two million topics](two-million-topics.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
-| Clients | [a week of names](a-week-of-names.md), [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [Kafka's protocol](kafka.md), [offsets for Kafka's clients](kafka-offsets.md), [packet IDs](packet-ids.md), [a fleet comes online](a-fleet-comes-online.md), [a device's lane](a-devices-lane.md), [a session's places](a-sessions-places.md), [a large home](a-large-home.md), [MQTT over WebSocket](mqtt-over-websocket.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
+| Clients | [a week of names](a-week-of-names.md), [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [Kafka's protocol](kafka.md), [offsets for Kafka's clients](kafka-offsets.md), [their producers' numbers](kafka-sequences.md), [packet IDs](packet-ids.md), [a fleet comes online](a-fleet-comes-online.md), [a device's lane](a-devices-lane.md), [a session's places](a-sessions-places.md), [a large home](a-large-home.md), [MQTT over WebSocket](mqtt-over-websocket.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [turns at a clean stop](turns-at-a-clean-stop.md), [balancer](balancer.md), [overload](overload.md), [the drills on a quiet machine](quiet-drills.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [reading ahead](reading-ahead.md), [deliveries first](deliveries-first.md), [the pace before it](backlog-pace.md) |
 | Speed and size | [baseline](baseline.md), [where the time goes](where-the-time-goes.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [the gateway](gateway.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md), [a core for each lane](own-cores.md), [the courier](courier.md), [two stalls](warm-memory.md), [a lane's last microseconds](lanes-last-microseconds.md), [prefetches that arrive](prefetches-that-arrive.md), [a build that follows a profile](profile-guided-build.md), [returning clients](returning-clients.md), [many topics](many-topics.md) |
 | Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [migration](migration.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [exporting](exporting.md), [stuck consumers](stuck-consumers.md), [the PROXY protocol](proxy-protocol.md), [retired keys and truncation](operators-last-calls.md), [the roster and the chart's job](roster.md), [security](security.md), [certificates](certificates.md), [logins](logins.md), [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |

@@ -12,6 +12,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A backlog limit dropped messages on guessed sizes](a-limit-dropped-on-guessed-sizes.md)
 - [A backlog limit that held producers came back as one that evicts](a-hold-turned-into-a-skip.md)
 - [A backlog never got through a slow link](a-backlog-never-uploaded.md)
+- [A batch of Kafka's that had overtaken another was called out of order](a-batch-that-overtook-was-called-out-of-order.md)
 - [A batch that another consumer had begun was never acked](a-begun-batch-was-never-acked.md)
 - [A batched message came again just after its ack had committed](a-message-followed-its-committed-ack.md)
 - [A blank cluster took messages in the place of a lost one](blank-cluster-before-a-rebuild.md)
@@ -241,6 +242,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A record came to count on a disk that was already gone](close-counted-an-emptied-node.md)
 - [A recovered entry outlived its time to live by two tolerances](two-tolerances-added-up.md)
 - [A refusal crossed a repeated subscribe](refusal-crossed-a-repeat.md)
+- [A refused resend of Kafka's hid the next record](a-refused-resend-hid-the-next-record.md)
 - [A refused schema destroyed another topic's deleted versions](a-refused-schema-cost-deleted-versions.md)
 - [A refused subscription still created its topic](a-refused-subscription-created-its-topic.md)
 - [A refused unsubscribe left its consumer detached](refused-unsubscribe-left-a-consumer-detached.md)
