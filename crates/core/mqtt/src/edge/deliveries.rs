@@ -1,19 +1,22 @@
 //! Sending a device what its topics offer, and passing its answers back.
 //!
 //! A new run offers again what the last one had. This remembers what the connection has in flight, so that the device
-//! is not sent that twice.
+//! is not sent that twice. A delivery can outlast its link's topic or guest. It is then an *orphan*: it keeps its packet ID
+//! until the device has answered, and that answer goes to no topic.
 
 use std::collections::VecDeque;
 
 use budget::{Account, Charge};
 use bytes::Bytes;
-use ledger::Time;
+use ledger::{Level, Time};
 use mqtt_proto::v5::{Publish, PublishProperties, Pubrec};
 use mqtt_proto::{Pid, QosPid};
+use probe::Bug;
 use smol_str::SmolStr;
 use topics::devices::{Answer, Offer, Parcel, Place};
 use topics::{DropReason, SmallMap};
 
+use super::ids::{LinkIndex, LinkSet, Origin};
 use super::link::{Ahead, Stage};
 use super::links::Links;
 use super::socket::Cx;
@@ -42,16 +45,16 @@ pub struct Deliveries {
     pub receive_max: usize,
     pub aliases_max: usize,
     aliases: Vec<SmolStr>,
-    /// Each with the index of its link, and what came ahead of it. The topics bound them, and pay for them.
-    unsent: VecDeque<(usize, Offer, Ahead)>,
+    /// Each with the index of its link, and what came ahead of it. The topics bound them and pay for them, and they go with their runs.
+    unsent: VecDeque<(LinkIndex, Offer, Ahead)>,
     leaving: Option<Box<Leaving>>,
-    in_flight: SmallMap<u16, (usize, Step)>,
+    in_flight: SmallMap<u16, (Origin, Step)>,
 }
 
 /// A large message that its socket has begun to write.
 struct Leaving {
     /// That of its link.
-    index: usize,
+    index: LinkIndex,
     /// Its slices may share their memory, so all of that is held until the last has left.
     bytes: usize,
     /// At level 0, its topic is then told that it is taken.
@@ -68,20 +71,22 @@ enum Step {
     /// With whether the device has refused it, and so has freed its packet ID already.
     Received(Place, bool),
     Releasing,
+    /// It was sent at level 1, before its topic's offsets may have been given to other messages.
+    Outdated,
 }
 
-fn slot_of(index: usize, links: &Links) -> Option<u16> {
-    let Stage::Admitted(_, slot) = links.all[index].stage() else { return None };
-    Some(slot.into())
+fn slot_of(index: LinkIndex, links: &Links) -> Option<u16> {
+    let Stage::Admitted(_, slot) = links[index].stage() else { return None };
+    Some(slot.0.into())
 }
 
-fn level_2_id(index: usize, number: u16, links: &Links) -> Option<Pid> {
+fn level_2_id(index: LinkIndex, number: u16, links: &Links) -> Option<Pid> {
     (LEVEL_2 | (slot_of(index, links)? * NUMBERS + number % NUMBERS)).try_into().ok()
 }
 
 /// An offer's packet ID is the same whenever its message comes again. At level 1 all topics share the IDs, and a message whose
 /// ID is in flight waits for it.
-fn packet_id(index: usize, offer: &Offer, links: &Links) -> Option<Pid> {
+fn packet_id(index: LinkIndex, offer: &Offer, links: &Links) -> Option<Pid> {
     if offer.level == 2 {
         return level_2_id(index, offer.number, links);
     }
@@ -90,15 +95,26 @@ fn packet_id(index: usize, offer: &Offer, links: &Links) -> Option<Pid> {
     (((first + u64::from(offer.place.index)) % ids) as u16 + 1).try_into().ok()
 }
 
-fn answer(index: usize, answer: Answer, links: &mut Links) {
-    if let Some(run) = links.all[index].run() {
+fn answer(index: LinkIndex, answer: Answer, links: &mut Links) {
+    if let Some(run) = links[index].run() {
         run.stream.push(answer);
     }
 }
 
+fn is_orphan(origin: Origin, links: &Links) -> bool {
+    origin != Origin::of(origin.index, &links[origin.index])
+}
+
+/// Passes the device's answer on to the guest from which the delivery has come. A link that is joining again may become another.
+fn answer_origin(origin: Origin, said: Answer, links: &mut Links) {
+    if !is_orphan(origin, links) && matches!(links[origin.index].stage(), Stage::Admitted(..)) {
+        answer(origin.index, said, links);
+    }
+}
+
 /// The edge holds so much of its offers no longer.
-fn free(index: usize, bytes: usize, links: &mut Links) {
-    let Some(run) = links.all[index].run() else { return };
+fn free(index: LinkIndex, bytes: usize, links: &mut Links) {
+    let Some(run) = links[index].run() else { return };
     run.freed += bytes;
     if run.freed >= FREED_BYTES_MIN {
         run.stream.push(Answer::Freed(std::mem::take(&mut run.freed) as u64));
@@ -121,13 +137,10 @@ impl Deliveries {
         }
     }
 
-    /// A bit for each link that has messages on their way to the device.
-    pub fn links_in_use(&self) -> u64 {
-        let unsent =
-            self.unsent.iter().map(|&(index, ..)| index).chain(self.leaving.as_ref().map(|own| own.index));
-        unsent
-            .chain(self.in_flight.values().map(|&(index, _)| index))
-            .fold(0, |bits, index| bits | 1 << index)
+    /// The links that have messages at level 2 on their way to the device.
+    pub fn links_at_level_2(&self) -> LinkSet {
+        let unsent = self.unsent.iter().filter(|(_, offer, _)| offer.level == 2).map(|&(index, ..)| index);
+        unsent.chain(self.in_flight.iter_from(&LEVEL_2).map(|(_, (origin, _))| origin.index)).collect()
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -135,7 +148,7 @@ impl Deliveries {
     }
 
     /// The run of the link with this index is over.
-    pub fn drop_unsent(&mut self, index: usize, account: &Account) {
+    pub fn drop_unsent(&mut self, index: LinkIndex, account: &Account) {
         self.unsent.retain(|(link, ..)| *link != index);
         if let Some(leaving) = self.leaving.as_mut().filter(|leaving| leaving.index == index) {
             leaving.charge = Some(account.charge(leaving.bytes));
@@ -151,27 +164,35 @@ impl Deliveries {
         room == 0 || (room < *bytes && now - *moved_at > PATIENCE)
     }
 
-    pub fn on_parcel(&mut self, index: usize, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
+    pub fn on_parcel(&mut self, index: LinkIndex, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
+        let origin = Origin::of(index, &links[index]);
         match parcel {
             Parcel::Slice(slice) => {
-                if let Some(run) = links.all[index].run() {
+                if let Some(run) = links[index].run() {
                     run.ahead.slices.push(slice);
                 }
             }
             Parcel::Tags(tags) => {
-                if let Some(run) = links.all[index].run() {
+                if let Some(run) = links[index].run() {
                     run.ahead.tags = tags;
                 }
             }
             Parcel::Offer(offer) => {
-                let ahead =
-                    links.all[index].run().map(|run| std::mem::take(&mut run.ahead)).unwrap_or_default();
+                let ahead = links[index].run().map(|run| std::mem::take(&mut run.ahead)).unwrap_or_default();
                 let id = packet_id(index, &offer, links);
                 let known = id.and_then(|id| self.in_flight.get(&id.value()));
-                match known.filter(|(link, _)| *link == index).map(|&(_, step)| step) {
+                let is_acked = offer.level == 1 && links[index].as_subscriber().acks.covers(offer.place);
+                let is_own = |own: Origin| {
+                    own == origin || (own.index == index && probe::planted(Bug::DeliveryKnownByIndex))
+                };
+                match known.filter(|(own, _)| is_own(*own)).map(|&(_, step)| step) {
                     Some(Step::Sent(place)) if place == offer.place => {}
                     Some(Step::Received(place, _)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
+                    }
+                    _ if is_acked && !probe::planted(Bug::EdgeForgetsAcks) => {
+                        probe::reached("devices: an acked message is offered again");
+                        answer(index, Answer::Taken(offer.place), links)
                     }
                     _ => return self.unsent.push_back((index, offer, ahead)),
                 }
@@ -187,36 +208,80 @@ impl Deliveries {
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {
                 let Some(pid) = level_2_id(index, number, links) else { return };
-                match self.in_flight.insert(pid.value(), (index, Step::Releasing)) {
+                match self.in_flight.insert(pid.value(), (origin, Step::Releasing)) {
                     Some((_, Step::Releasing)) => {}
                     Some((_, Step::Received(_, true))) => self.on_pubcomp(pid, links),
                     _ => _ = links.socket.send(pubrel(pid), cx.driver),
                 }
             }
+            Parcel::Finished(serial) => {
+                if let Some(run) = links[index].run() {
+                    run.finished_at = Some(serial);
+                }
+            }
+            Parcel::Skips(skips) => self.note_skips(origin, skips, links),
         }
     }
 
-    pub fn on_puback(&mut self, pid: Pid, links: &mut Links) {
+    /// After a skip, a place may name another message. At level 2 the topic deals with that, by its own record of the packet IDs.
+    fn note_skips(&mut self, origin: Origin, skips: u64, links: &mut Links) {
+        let subscriber = links[origin.index].as_subscriber();
+        if std::mem::replace(&mut subscriber.skips, skips) != skips {
+            subscriber.acks = Default::default();
+            let own = self.in_flight.iter_mut().filter(|(id, (own, _))| **id < LEVEL_2 && *own == origin);
+            own.for_each(|(_, (_, step))| *step = Step::Outdated);
+        }
+    }
+
+    /// Releases the orphans that the device has received at level 2, since no topic will.
+    pub fn release_orphans(&mut self, links: &mut Links, cx: &mut Cx) {
+        let received = self.in_flight.iter_from(&LEVEL_2).filter_map(|(&id, &(origin, step))| match step {
+            Step::Received(_, is_refused) if is_orphan(origin, links) => Some((id, origin, is_refused)),
+            _ => None,
+        });
+        for (id, origin, is_refused) in received.collect::<Vec<_>>() {
+            self.in_flight.remove(&id);
+            if let (false, Ok(pid)) = (is_refused, id.try_into()) {
+                self.in_flight.insert(id, (origin, Step::Releasing));
+                links.socket.send(pubrel(pid), cx.driver);
+            }
+        }
+    }
+
+    pub fn on_puback(&mut self, pid: Pid, links: &mut Links, cx: &Cx) {
         if pid.value() & LEVEL_2 == 0
-            && let Some((index, Step::Sent(place))) = self.in_flight.remove(&pid.value())
+            && let Some((mut origin, Step::Sent(place))) = self.in_flight.remove(&pid.value())
         {
-            answer(index, Answer::Taken(place), links);
+            if probe::planted(Bug::DeliveryKnownByIndex) {
+                origin = Origin::of(origin.index, &links[origin.index]);
+            }
+            answer_origin(origin, Answer::Taken(place), links);
+            // At level 1 of the formats, no topic would say when it is saved.
+            if !is_orphan(origin, links)
+                && links[origin.index].run().is_some()
+                && cx.lane.level() >= Level::TWO
+            {
+                links[origin.index].as_subscriber().acks.note(place, cx.lane.now().time);
+            }
         }
     }
 
-    pub fn on_pubrec(&mut self, &Pubrec { pid, reason_code, .. }: &Pubrec, links: &mut Links) {
+    pub fn on_pubrec(&mut self, &Pubrec { pid, reason_code, .. }: &Pubrec, links: &mut Links, cx: &mut Cx) {
         if pid.value() & LEVEL_2 != 0
-            && let Some(&(index, Step::Sent(place))) = self.in_flight.get(&pid.value())
+            && let Some(&(origin, Step::Sent(place))) = self.in_flight.get(&pid.value())
         {
-            self.in_flight.insert(pid.value(), (index, Step::Received(place, reason_code as u8 >= 0x80)));
-            answer(index, Answer::Taken(place), links);
+            self.in_flight.insert(pid.value(), (origin, Step::Received(place, reason_code as u8 >= 0x80)));
+            answer_origin(origin, Answer::Taken(place), links);
+            if is_orphan(origin, links) {
+                self.release_orphans(links, cx);
+            }
         }
     }
 
     pub fn on_pubcomp(&mut self, pid: Pid, links: &mut Links) {
-        if let Some(&(index, Step::Releasing)) = self.in_flight.get(&pid.value()) {
+        if let Some(&(origin, Step::Releasing)) = self.in_flight.get(&pid.value()) {
             self.in_flight.remove(&pid.value());
-            answer(index, Answer::Released(pid.value() % NUMBERS), links);
+            answer_origin(origin, Answer::Released(pid.value() % NUMBERS), links);
         }
     }
 
@@ -226,8 +291,9 @@ impl Deliveries {
             && let Some(&(index, ref offer, _)) = self.unsent.front()
         {
             let Some(pid) = packet_id(index, offer, links) else { return };
-            let is_free =
-                self.in_flight.len() < self.receive_max && !self.in_flight.contains_key(&pid.value());
+            let is_free = self.in_flight.len() < self.receive_max
+                && !self.in_flight.contains_key(&pid.value())
+                && !links[index].as_subscriber().acks.is_full();
             if !((offer.level == 0 || is_free) && cx.driver.has_room(links.socket.client, offer.entry.len()))
             {
                 return;
@@ -241,7 +307,9 @@ impl Deliveries {
             let bytes = bytes_of(&offer, &ahead.slices);
             match self.write(index, (&offer, ahead), contents, pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
-                    _ = self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)))
+                    _ = self
+                        .in_flight
+                        .insert(pid.value(), (Origin::of(index, &links[index]), Step::Sent(offer.place)))
                 }
                 Ok(()) if links.socket.is_within_packet() => {}
                 Ok(()) => answer(index, Answer::Taken(offer.place), links),
@@ -285,7 +353,7 @@ impl Deliveries {
     /// Sends a message, unless it may have had its one chance at level 0. The error says why it can never be sent.
     fn write(
         &mut self,
-        index: usize,
+        index: LinkIndex,
         (offer, Ahead { slices, tags }): (&Offer, Ahead),
         (payload, mut properties): (Bytes, PublishProperties),
         pid: Pid,
@@ -293,7 +361,7 @@ impl Deliveries {
         cx: &mut Cx,
     ) -> Result<(), DropReason> {
         let dup =
-            offer.may_repeat && links.all[index].subscriber.as_ref().is_some_and(|own| own.has_earlier_run());
+            offer.may_repeat && links[index].subscriber.as_ref().is_some_and(|own| own.has_earlier_run());
         let qos_pid = match offer.level {
             0 if dup => return Ok(()),
             _ if properties.message_expiry_interval == Some(0) => return Err(DropReason::Expired),

@@ -144,8 +144,7 @@ impl Applicant {
             receive_max: properties.receive_max.unwrap_or(u16::MAX),
             doubted_home: None,
         };
-        let links =
-            Links { socket, me, pass: pass.map(Box::new), all: Default::default(), uses: 0, in_use: 0, kept };
+        let links = Links { socket, me, pass: pass.map(Box::new), all: Default::default(), uses: 0, kept };
         links.check_namespace(cx)?;
         let publishing = Publishing::new(message_bytes_max, elastic.charge(0));
         let terms = Terms {

@@ -12,6 +12,8 @@ use topics::devices::{
     Answer, Change, Edge, Filter, GuestAsk, History, HomeAsk, Publication, Sender, SessionName, TopicAsk,
 };
 
+use super::acks::UnsavedAcks;
+use super::ids::{GuestNumber, LinkNumber, Slot};
 use crate::letters::{to_home, to_topic};
 use crate::memory::free_if_empty;
 use crate::names::Namer;
@@ -47,16 +49,16 @@ pub enum Stage {
     Vacating,
     Joining,
     /// It is this guest, but may have been replaced before that. Its home is being asked.
-    Joined(u64),
+    Joined(GuestNumber),
     /// It may speak as this guest, and the topic has that place in its session's list.
-    Admitted(u64, u8),
+    Admitted(GuestNumber, Slot),
 }
 
 pub struct Link {
     pub topic: TopicName,
     shard: ShardId,
-    /// What its topic's answers call it. That is its index, unless it has [taken another's place](super::departures).
-    pub number: u64,
+    /// It equals its index, unless it has [taken another's place](super::departures).
+    pub number: LinkNumber,
     /// Present until it has that place.
     predecessor: Option<Box<Predecessor>>,
     /// How many uses of its connection's links there had been, with the last of this one.
@@ -64,7 +66,7 @@ pub struct Link {
     pub namer: Namer,
     stage: Stage,
     /// The guest that it has last been admitted as.
-    pub guest: Option<u64>,
+    pub guest: Option<GuestNumber>,
     joining: Retry,
     /// When its topic has last said that a question waits its turn.
     pub queued_at: Time,
@@ -77,6 +79,8 @@ pub struct Link {
     pub settled: u64,
     sent: u64,
     publishing: Retry,
+    /// How many packet IDs its topic holds or is about to, with those whose releases are on their way.
+    pub held: usize,
     /// The releases that are not known to be saved, and how many of them are on their way.
     releases: Vec<(u16, u64)>,
     releases_sent: usize,
@@ -93,7 +97,7 @@ pub struct Link {
 /// The topic whose place a link takes, and the session's guest there.
 pub struct Predecessor {
     pub topic: TopicName,
-    pub guest: Option<u64>,
+    pub guest: Option<GuestNumber>,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -109,6 +113,13 @@ pub struct Subscriber {
     /// Whether an earlier connection may have been sent some of what this one is.
     pub is_resumed: bool,
     pub run: Option<Run>,
+    /// How many runs it has begun.
+    runs: u64,
+    /// The serial number of the last change that the topic has made for the present guest.
+    pub last_made: u64,
+    pub acks: UnsavedAcks,
+    /// See [`Parcel::Skips`](topics::devices::Parcel::Skips).
+    pub skips: u64,
 }
 
 impl Subscriber {
@@ -119,13 +130,20 @@ impl Subscriber {
 
     /// Whether its session has had another run than the present one.
     pub fn has_earlier_run(&self) -> bool {
-        self.is_resumed || self.run.as_ref().is_some_and(|run| run.number > 1)
+        self.is_resumed || self.run.as_ref().is_some_and(|run| run.is_restart)
     }
 }
 
 /// The edge's side of a run of deliveries.
 pub struct Run {
     pub number: u64,
+    /// Whether it takes the place of one that has failed.
+    is_restart: bool,
+    /// See [`Parcel::Finished`](topics::devices::Parcel::Finished).
+    pub finished_at: Option<u64>,
+    /// Until when a packet may wait for that, and whether it may now.
+    finishes_by: Time,
+    may_finish: bool,
     /// The topic's name for it, once that has answered.
     pub key: Option<u64>,
     /// That of the topic's shard, when the run began.
@@ -154,15 +172,23 @@ impl Run {
         self.starting.end();
         self.speaks_at = now + SIGN_OF_LIFE;
     }
+
+    /// The filters have changed, and the last may have gone.
+    pub fn note_change(&mut self, now: Time) {
+        self.finishes_by = now + FINISHING_MAX;
+    }
 }
 
 /// A run that has failed is begun again after this long, since the next may fail at once too.
 const RESTART_AFTER: Duration = Duration::from_millis(50);
+/// A packet waits this long for the last deliveries at level 2 of a topic whose place it needs. The device's answers to those
+/// may lie behind that packet.
+const FINISHING_MAX: Duration = Duration::from_secs(10);
 /// See [`Link::may_make_room`].
 pub const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
 
 impl Link {
-    pub fn new(topic: TopicName, (number, levels): (u64, u8), stage: Stage, lane: &Lane) -> Self {
+    pub fn new(topic: TopicName, (number, levels): (LinkNumber, u8), stage: Stage, lane: &Lane) -> Self {
         Self {
             shard: lane.shard_of(&topic),
             number,
@@ -180,6 +206,7 @@ impl Link {
             settled: 0,
             sent: 0,
             publishing: Retry::default(),
+            held: 0,
             releases: Vec::new(),
             releases_sent: 0,
             releasing: Retry::default(),
@@ -193,7 +220,7 @@ impl Link {
     /// Has a new link take the place of another.
     pub fn succeed(&mut self, predecessor: Predecessor) {
         self.predecessor = Some(Box::new(predecessor));
-        (self.settled, self.sent) = (self.number, self.number);
+        (self.settled, self.sent) = (self.number.0, self.number.0);
         // The device may still hold packet IDs of that place.
         self.has_had_filters = true;
     }
@@ -206,13 +233,13 @@ impl Link {
     /// No message and no change of its has a higher number.
     pub fn highest_count(&self) -> u64 {
         let changes = self.subscriber.as_ref().map_or(0, |subscriber| subscriber.changes);
-        (self.settled + self.queue.len() as u64).max(changes).max(self.number)
+        (self.settled + self.queue.len() as u64).max(changes).max(self.number.0)
     }
 
     /// What it needs for its filters, which is made at the first.
     pub fn as_subscriber(&mut self) -> &mut Subscriber {
         self.subscriber
-            .get_or_insert_with(|| Box::new(Subscriber { changes: self.number, ..Subscriber::default() }))
+            .get_or_insert_with(|| Box::new(Subscriber { changes: self.number.0, ..Subscriber::default() }))
     }
 
     /// Whether the session has no filter here, and wants none.
@@ -221,18 +248,42 @@ impl Link {
             && self.subscriber.as_ref().is_none_or(|own| own.filters.is_empty() && own.change.is_none())
     }
 
-    /// Whether nothing would be lost with it, apart from packet IDs that are in use.
-    pub fn is_left(&self) -> bool {
-        self.is_unsubscribed()
-            && self.is_settled()
-            && self.is_drained()
-            && self.releases.is_empty()
-            && self.predecessor.is_none()
+    /// Whether the session wants nothing of the topic but the end of its deliveries.
+    pub fn wants_nothing(&self) -> bool {
+        self.is_unsubscribed() && self.queue.is_empty() && self.held == 0
     }
 
-    /// Whether that needs only its topic's answers.
+    /// Whether nothing would be lost with it. Only this says that its place is free.
+    pub fn is_left(&self) -> bool {
+        self.wants_nothing()
+            && self.is_settled()
+            && self.predecessor.is_none()
+            && self.current_run().is_none()
+            && !self.lacks_run()
+    }
+
+    /// Whether that needs only its topic's answers, and the end of the deliveries that are under way.
     pub fn will_be_left(&self) -> bool {
-        self.is_unsubscribed() && !self.is_left()
+        let is_finishing = self.current_run().map_or(!self.lacks_run(), |run| run.may_finish);
+        let is_asking = !(self.is_settled() && self.queue.is_empty() && self.releases.is_empty());
+        let is_abandoned = self.is_unsubscribed() && self.held == self.releases.len();
+        is_abandoned && is_finishing && (is_asking || self.current_run().is_some())
+    }
+
+    /// Whether its run has shown that nothing is under way, and nothing can follow.
+    pub fn has_finished_run(&self) -> bool {
+        let Some(Subscriber { run: Some(run), last_made, .. }) = self.subscriber.as_deref() else {
+            return false;
+        };
+        run.finished_at >= Some(*last_made) && self.is_unsubscribed()
+    }
+
+    /// Ends its run without beginning another.
+    pub fn end_run(&mut self) {
+        if let Some(subscriber) = &mut self.subscriber {
+            (subscriber.run, subscriber.is_resumed) = (None, false);
+            subscriber.acks = UnsavedAcks::default();
+        }
     }
 
     pub fn shard(&self) -> ShardId {
@@ -324,9 +375,14 @@ impl Link {
     /// Begins a run of deliveries, in place of any earlier one.
     pub fn begin_run(&mut self, lane: &Lane) {
         let shard = self.shard;
-        let run = &mut self.as_subscriber().run;
+        let Subscriber { run, runs, .. } = self.as_subscriber();
+        *runs += 1;
         *run = Some(Run {
-            number: run.as_ref().map_or(1, |earlier| earlier.number + 1),
+            number: *runs,
+            is_restart: run.is_some(),
+            finished_at: None,
+            finishes_by: lane.now().time + FINISHING_MAX,
+            may_finish: lane.level() >= Level::TWO,
             key: None,
             epoch: lane.epoch_of(shard),
             speaks_at: lane.now().time + if run.is_some() { RESTART_AFTER } else { Duration::ZERO },
@@ -376,6 +432,7 @@ impl Link {
             && self.is_drained()
             && self.releases.is_empty()
             && !self.is_changing()
+            && self.subscriber.as_ref().is_none_or(|own| !own.acks.is_question_due(now))
             && self.current_run().is_none_or(|run| run.key.is_some() && now < run.speaks_at)
     }
 
@@ -413,6 +470,9 @@ impl Link {
         if self.stage == Stage::Absent && self.must_join() {
             self.stage = Stage::Joining;
         }
+        if let Some(run) = self.run() {
+            run.may_finish = now < run.finishes_by && lane.level() >= Level::TWO;
+        }
         match self.stage {
             Stage::Admitted(guest, _) => {
                 if self.awaits_will && !self.queue.is_empty() && self.joining.is_due(now) {
@@ -423,6 +483,7 @@ impl Link {
                     self.next_release(now),
                     self.next_call(me, lane.level(), now),
                     self.next_word(now),
+                    self.next_question(now),
                 ];
                 for ask in asks.into_iter().flatten() {
                     self.tell(ask, me, lane);
@@ -435,7 +496,7 @@ impl Link {
                 let Some(Predecessor { topic, guest: Some(guest) }) = self.predecessor.as_deref() else {
                     unreachable!("only a guest can depart")
                 };
-                let ask = TopicAsk::Depart { guest: *guest, epoch: me.epoch };
+                let ask = TopicAsk::Depart { guest: guest.0, epoch: me.epoch };
                 lane.post(to_topic(lane.shard_of(topic), topic, self.sender(me), ask));
             }
             Stage::Joined(guest) => self.ask_to_use(guest, me, lane),
@@ -444,25 +505,30 @@ impl Link {
     }
 
     fn sender(&self, me: &Identity) -> Sender {
-        u8::try_from(self.number)
-            .map_or(Sender::Link(me.address, self.number), |index| Sender::Edge(me.address, index))
+        u8::try_from(self.number.0)
+            .map_or(Sender::Link(me.address, self.number.0), |index| Sender::Edge(me.address, index))
     }
 
-    fn ask_to_use(&self, guest: u64, me: &Identity, lane: &mut Lane) {
+    fn ask_to_use(&self, GuestNumber(guest): GuestNumber, me: &Identity, lane: &mut Lane) {
         let (edge, topic) = (me.edge, self.topic.clone());
         let ask = match self.predecessor().cloned() {
-            Some(left) => HomeAsk::UseInstead { edge, topic, guest, link: self.number, left },
+            Some(left) => HomeAsk::UseInstead { edge, topic, guest, link: self.number.0, left },
             None => HomeAsk::Use { edge, topic, guest },
         };
         lane.post(to_home(lane, &me.session, ask));
     }
 
     /// Takes its home's answer to a guest's wish to use a topic, if that is this link's.
-    pub fn on_admitted(&mut self, (guest, slot): (u64, u8), awaits_will: bool) {
+    pub fn on_admitted(&mut self, (guest, slot): (GuestNumber, Slot), awaits_will: bool) {
         let is_will_stored = self.awaits_will && !awaits_will && self.stage == Stage::Admitted(guest, slot);
         if self.stage == Stage::Joined(guest) || is_will_stored {
             self.enter(Stage::Admitted(guest, slot));
-            self.guest = Some(guest);
+            if self.guest.replace(guest) != Some(guest)
+                && let Some(subscriber) = &mut self.subscriber
+            {
+                subscriber.last_made = 0;
+                subscriber.acks = UnsavedAcks::default();
+            }
             self.predecessor = None;
             self.awaits_will = awaits_will;
         }
@@ -477,7 +543,7 @@ impl Link {
 
     /// Asks something as the guest, if it is admitted.
     pub fn tell(&self, ask: GuestAsk, me: &Identity, lane: &mut Lane) {
-        if let Stage::Admitted(guest, _) = self.stage {
+        if let Stage::Admitted(GuestNumber(guest), _) = self.stage {
             let ask = TopicAsk::As { guest, epoch: me.epoch, ask };
             lane.post(to_topic(self.shard, &self.topic, self.sender(me), ask));
         }
@@ -538,5 +604,10 @@ impl Link {
     fn next_word(&mut self, now: Time) -> Option<GuestAsk> {
         let run = self.run()?;
         Some(GuestAsk::Answers(run.key?, run.stream.next_segment(now)?))
+    }
+
+    fn next_question(&mut self, now: Time) -> Option<GuestAsk> {
+        let Subscriber { run, acks, .. } = self.subscriber.as_deref_mut()?;
+        Some(GuestAsk::AreAcksSaved(run.as_ref()?.key?, acks.next_question(now)?))
     }
 }

@@ -1,5 +1,7 @@
 //! The topics that one connection uses, and what its token allows there.
 
+use std::ops::{Index, IndexMut};
+
 use budget::Charge;
 use ledger::Level;
 use mqtt_proto::v5::DisconnectReasonCode as Code;
@@ -7,6 +9,7 @@ use records::TopicName;
 use security::{Pass, Right};
 use smallvec::SmallVec;
 
+use super::ids::{LinkIndex, LinkNumber};
 use super::link::{Identity, Link, Stage};
 use super::socket::{Cx, Refusal, Socket};
 use crate::home::too_many_topics;
@@ -20,14 +23,31 @@ pub struct Links {
     pub pass: Option<Box<Pass>>,
     /// A vehicle has one, which then lies in its connection's memory.
     pub all: SmallVec<[Link; 1]>,
-    /// How often any has been used. While all places are taken, a bit for each link that has packet IDs in use.
+    /// How often any has been used.
     pub uses: u64,
-    pub in_use: u64,
     /// What the connection keeps, beside its messages.
     pub kept: Charge,
 }
 
+impl Index<LinkIndex> for Links {
+    type Output = Link;
+
+    fn index(&self, index: LinkIndex) -> &Link {
+        &self.all[usize::from(index.0)]
+    }
+}
+
+impl IndexMut<LinkIndex> for Links {
+    fn index_mut(&mut self, index: LinkIndex) -> &mut Link {
+        &mut self.all[usize::from(index.0)]
+    }
+}
+
 impl Links {
+    pub fn indexes(&self) -> impl Iterator<Item = LinkIndex> + Clone + use<> {
+        (0..self.all.len() as u8).map(LinkIndex)
+    }
+
     /// The topic that has a name or a filter, if the token has this right on it.
     pub fn allowed_topic(&self, name: &str, right: Right, cx: &mut Cx) -> Result<TopicName, Refusal> {
         let topic = topic_of(&self.me.session.namespace, name, self.me.levels);
@@ -66,31 +86,36 @@ impl Links {
     }
 
     /// The index of the link to the topic that has a name or a filter, if there is one.
-    pub fn find(&self, name: &str) -> Option<usize> {
-        self.all.iter().position(|link| link.namer.covers(name))
+    pub fn find(&self, name: &str) -> Option<LinkIndex> {
+        self.indexes().find(|&index| self[index].namer.covers(name))
+    }
+
+    /// The link with this index is now the last that would give up its place.
+    pub fn note_use(&mut self, index: LinkIndex) {
+        self.uses += 1;
+        self[index].used_at = self.uses;
     }
 
     /// The same for a use that needs this right. The link is added if it is new.
-    pub fn open(&mut self, name: &str, right: Right, cx: &mut Cx) -> Result<usize, Refusal> {
+    pub fn open(&mut self, name: &str, right: Right, cx: &mut Cx) -> Result<LinkIndex, Refusal> {
         let known = self.find(name);
-        let index = match known.filter(|&index| right == Right::Produce && self.all[index].may_publish) {
+        let index = match known.filter(|&index| right == Right::Produce && self[index].may_publish) {
             Some(index) => index,
             None => {
                 let topic = self.allowed_topic(name, right, cx)?;
                 known.map_or_else(|| self.make_room_for(topic, cx), Ok)?
             }
         };
-        self.uses += 1;
-        self.all[index].used_at = self.uses;
-        self.all[index].may_publish |= right == Right::Produce;
+        self.note_use(index);
+        self[index].may_publish |= right == Right::Produce;
         Ok(index)
     }
 
     /// Returns the index of its new link.
-    fn make_room_for(&mut self, topic: TopicName, cx: &Cx) -> Result<usize, Refusal> {
+    fn make_room_for(&mut self, topic: TopicName, cx: &Cx) -> Result<LinkIndex, Refusal> {
         if !self.is_full() {
             self.add(topic, Stage::Absent, cx);
-            return Ok(self.all.len() - 1);
+            return Ok(LinkIndex(self.all.len() as u8 - 1));
         }
         let left = self.find_left().filter(|_| cx.lane.level() >= Level::TWO);
         let index = left.ok_or_else(|| Refusal::new(Code::QuotaExceeded, too_many_topics()))?;
@@ -132,7 +157,7 @@ impl Links {
     pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) -> &mut Link {
         self.kept.set(self.kept.amount() + size_of::<Link>() + 2 * topic.as_str().len());
         self.all.reserve_exact(1);
-        self.all.push(Link::new(topic, (self.all.len() as u64, self.me.levels), stage, cx.lane));
+        self.all.push(Link::new(topic, (LinkNumber(self.all.len() as u64), self.me.levels), stage, cx.lane));
         self.all.last_mut().expect("it has just been added")
     }
 }

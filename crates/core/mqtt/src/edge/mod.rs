@@ -1,5 +1,6 @@
 //! A lane's connections: which of them have something to say, and how each ends.
 
+mod acks;
 mod admission;
 mod closings;
 mod connection;
@@ -8,6 +9,7 @@ mod departures;
 mod early;
 mod handshake;
 mod hold;
+mod ids;
 mod link;
 mod links;
 mod moves;

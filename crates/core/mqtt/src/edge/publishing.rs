@@ -15,6 +15,7 @@ use probe::Bug;
 use security::Right;
 use topics::devices::{Proof, Publication};
 
+use super::ids::LinkIndex;
 use super::links::Links;
 use super::socket::{Cx, Refusal, Socket};
 use crate::entries::{body_of, entry_of};
@@ -35,7 +36,7 @@ pub struct Publishing {
     /// In the order of the publishes.
     owed: VecDeque<Owed>,
     /// By packet ID and link. Two links have one ID only if a topic has missed its release.
-    held: BTreeMap<(u16, u8), Held>,
+    held: BTreeMap<(u16, LinkIndex), Held>,
     /// How many of those this connection has published.
     own_held: usize,
     aliases: BTreeMap<u16, TopicName>,
@@ -50,7 +51,7 @@ struct Owed {
 
 /// The moment at which so many messages of the link with this index are stored.
 #[derive(Clone, Copy)]
-struct Progress(u8, u64);
+struct Progress(LinkIndex, u64);
 
 struct Held {
     /// How many of its link's messages are stored once it is. It is zero if an earlier connection has published it.
@@ -60,8 +61,8 @@ struct Held {
     is_released: bool,
 }
 
-fn under(id: u16) -> RangeInclusive<(u16, u8)> {
-    (id, 0)..=(id, u8::MAX)
+fn under(id: u16) -> RangeInclusive<(u16, LinkIndex)> {
+    (id, LinkIndex(0))..=(id, LinkIndex(u8::MAX))
 }
 
 impl Publishing {
@@ -78,14 +79,6 @@ impl Publishing {
 
     pub fn charge_to(&mut self, account: &Account) {
         self.queued = account.charge(self.queued.amount());
-    }
-
-    /// A bit for each link under whose messages the device has yet to release a packet ID.
-    pub fn links_in_use(&self) -> u64 {
-        self.held
-            .iter()
-            .filter(|(_, held)| !held.is_released)
-            .fold(0, |bits, (&(_, index), _)| bits | 1 << index)
     }
 
     /// Whether the device's next publish must wait.
@@ -206,17 +199,20 @@ impl Publishing {
         let index = links.open(&publish.topic_name, Right::Produce, cx)?;
         self.queued.set(self.queued.amount() + QUEUED_BYTES + publication.entry.len());
         let packet_id = publication.packet_id;
-        let stored = Progress(index as u8, links.all[index].push(publication));
+        let stored = Progress(index, links[index].push(publication));
         if packet_id != 0 {
-            self.held
-                .insert((packet_id, stored.0), Held { stored: stored.1, proof: None, is_released: false });
+            self.hold((packet_id, index), Held { stored: stored.1, proof: None, is_released: false }, links);
             self.own_held += 1;
         }
         Ok(stored)
     }
 
-    pub fn on_stored(&mut self, index: usize, stored: u64, links: &mut Links, cx: &mut Cx) {
-        let freed = links.all[index].on_stored(stored, |done| QUEUED_BYTES + done.entry.len());
+    fn hold(&mut self, (id, index): (u16, LinkIndex), held: Held, links: &mut Links) {
+        links[index].held += usize::from(self.held.insert((id, index), held).is_none());
+    }
+
+    pub fn on_stored(&mut self, index: LinkIndex, stored: u64, links: &mut Links, cx: &mut Cx) {
+        let freed = links[index].on_stored(stored, |done| QUEUED_BYTES + done.entry.len());
         self.queued.set(self.queued.amount() - freed);
         self.answer(links, cx);
     }
@@ -224,7 +220,7 @@ impl Publishing {
     fn answer(&mut self, links: &mut Links, cx: &mut Cx) {
         let is_due = |owed: &mut Owed| match owed.outcome {
             Ok(Progress(index, stored)) => {
-                links.all[usize::from(index)].settled >= stored || probe::planted(Bug::EdgeAnswersAtOnce)
+                links.all[usize::from(index.0)].settled >= stored || probe::planted(Bug::EdgeAnswersAtOnce)
             }
             Err(_) => true,
         };
@@ -241,15 +237,15 @@ impl Publishing {
     }
 
     /// Takes the IDs that an earlier connection has left at the link with this index.
-    pub fn inherit(&mut self, index: u8, held: Vec<(u16, Option<Proof>)>) {
-        self.held.extend(
-            held.into_iter().map(|(id, proof)| ((id, index), Held { stored: 0, proof, is_released: false })),
-        );
+    pub fn inherit(&mut self, index: LinkIndex, held: Vec<(u16, Option<Proof>)>, links: &mut Links) {
+        for (id, proof) in held {
+            self.hold((id, index), Held { stored: 0, proof, is_released: false }, links);
+        }
     }
 
     pub fn on_pubrel(&mut self, pid: Pid, links: &mut Links, cx: &mut Cx) -> Result<(), Refusal> {
         for (&(id, index), held) in self.held.range_mut(under(pid.value())) {
-            let link = &mut links.all[usize::from(index)];
+            let link = &mut links[index];
             if link.settled < held.stored && !probe::planted(Bug::EdgeAnswersAtOnce) {
                 return Err(Refusal::breach("a PUBREL came before its PUBREC"));
             }
@@ -261,16 +257,23 @@ impl Publishing {
         Ok(())
     }
 
-    pub fn on_released(&mut self, index: u8, releases: Vec<(u16, u64)>, links: &mut Links, cx: &mut Cx) {
+    pub fn on_released(
+        &mut self,
+        index: LinkIndex,
+        releases: Vec<(u16, u64)>,
+        links: &mut Links,
+        cx: &mut Cx,
+    ) {
         for (id, stored) in releases {
             let is_it = |held: &Held| held.is_released && held.stored == stored;
             if let (true, Ok(pid)) = (self.held.get(&(id, index)).is_some_and(is_it), id.try_into()) {
                 self.held.remove(&(id, index));
+                links[index].held -= 1;
                 self.own_held -= usize::from(stored > 0);
                 self.complete_if_free(pid, links, cx);
             }
         }
-        links.all[usize::from(index)].keep_releases(|id| self.held.contains_key(&(id, index)));
+        links[index].keep_releases(|id| self.held.contains_key(&(id, index)));
     }
 
     fn complete_if_free(&self, pid: Pid, links: &mut Links, cx: &mut Cx) {

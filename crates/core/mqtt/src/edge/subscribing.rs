@@ -1,6 +1,7 @@
 //! `SUBSCRIBE` and `UNSUBSCRIBE`. Each is answered once all its topics have saved their part, and the device is not read
 //! meanwhile. So what it publishes next meets the new filters.
 
+use ledger::Time;
 use mqtt_proto::v5::{
     DisconnectReasonCode as Code, Packet, RetainHandling, Suback, Subscribe, SubscribeReasonCode,
     SubscriptionOptions, Unsuback, Unsubscribe, UnsubscribeReasonCode,
@@ -9,6 +10,7 @@ use records::TopicName;
 use security::Right;
 use topics::devices::{Change, Filter};
 
+use super::ids::LinkIndex;
 use super::link::{Link, Stage, Subscriber};
 use super::links::Links;
 use super::socket::{Cx, Refusal};
@@ -20,7 +22,7 @@ const FILTERS_MAX: usize = 256;
 /// The answer that waits for the topics.
 pub enum Pending {
     /// With the index of each granted filter's link.
-    Suback(Suback, Vec<Option<usize>>),
+    Suback(Suback, Vec<Option<LinkIndex>>),
     Unsuback(Unsuback),
     /// The device has asked nothing, and filters are being put back.
     Restoration,
@@ -61,8 +63,8 @@ impl Pending {
     pub fn unsubscribe(unsubscribe: Unsubscribe, links: &mut Links) -> Self {
         let mut codes = Vec::new();
         for text in &unsubscribe.topics {
-            let link = links.find(pattern_of(text)).map(|index| &mut links.all[index]);
-            codes.push(match link.is_some_and(|link| remove(text, link, links.me.is_kept)) {
+            let (index, is_kept) = (links.find(pattern_of(text)), links.me.is_kept);
+            codes.push(match index.is_some_and(|index| remove(text, &mut links[index], is_kept)) {
                 true => UnsubscribeReasonCode::Success,
                 false => UnsubscribeReasonCode::NoSubscriptionExisted,
             });
@@ -71,7 +73,7 @@ impl Pending {
     }
 
     /// The link with this index has refused its change.
-    pub fn on_refused(&mut self, index: usize, reason: &str, links: &Links) {
+    pub fn on_refused(&mut self, index: LinkIndex, reason: &str, links: &Links) {
         let Self::Suback(suback, indexes) = self else { return };
         note_refusal(suback, &Refusal::new(Code::QuotaExceeded, reason), indexes.len(), links);
         for (code, _) in suback.topics.iter_mut().zip(indexes).filter(|(_, link)| **link == Some(index)) {
@@ -93,14 +95,16 @@ impl Pending {
 }
 
 /// Takes a topic's answer to the change with this serial number. Returns whether that was awaited.
-pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -> bool {
-    let link = &mut links.all[index];
+pub fn on_changed(index: LinkIndex, serial: u64, is_made: bool, now: Time, links: &mut Links) -> bool {
+    let link = &mut links.all[usize::from(index.0)];
     let Some(subscriber) = link.subscriber.as_mut().filter(|own| !own.is_copying) else { return false };
     let Some(change) = subscriber.change.take_if(|change| change.serial == serial) else { return false };
     subscriber.changing.end();
     if !is_made {
         return true;
     }
+    subscriber.last_made = serial;
+    subscriber.run.iter_mut().for_each(|run| run.note_change(now));
     link.has_had_filters |= !change.added.is_empty();
     link.expected.retain(|filter| change.added.iter().all(|(added, _)| added.text != filter.text));
     let before = subscriber.bytes();
@@ -145,7 +149,7 @@ fn add(
     tag: Option<u32>,
     links: &mut Links,
     cx: &mut Cx,
-) -> Result<(usize, u8), Refusal> {
+) -> Result<(LinkIndex, u8), Refusal> {
     let (pattern, levels) = (pattern_of(text), links.me.levels);
     if !is_filter(text) {
         let reason =
@@ -161,7 +165,7 @@ fn add(
         return Err(Refusal::new(Code::WildcardSubscriptionsNotSupported, reason));
     }
     let index = links.open(pattern, Right::Consume, cx)?;
-    let subscriber = links.all[index].as_subscriber();
+    let subscriber = links[index].as_subscriber();
     let is_new = subscriber.filters.iter().all(|known| known != text);
     let asked = subscriber.change.as_ref().map_or(0, |change| change.added.len());
     if asked + if is_new { subscriber.filters.len() } else { 0 } >= FILTERS_MAX {
@@ -185,6 +189,9 @@ fn add(
         shows_retained: options.retain_as_published,
         tag,
     };
+    if wants_retained {
+        subscriber.acks.forget_retained();
+    }
     change_of(subscriber).added.push((filter, wants_retained));
     Ok((index, level))
 }

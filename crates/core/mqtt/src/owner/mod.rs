@@ -297,6 +297,11 @@ impl Owner {
                     lane.post(asker.answer(topic, TopicNews::RunEnded(key)));
                 }
             }
+            GuestAsk::AreAcksSaved(key, entries) => {
+                if !self.outlets.on_question((number, key), entries, lane, out) {
+                    lane.post(asker.answer(topic, TopicNews::RunEnded(key)));
+                }
+            }
             GuestAsk::Saved(key, save) => self.outlets.on_saved((number, key), save, lane, out),
             GuestAsk::Leave => self.outlets.end(number, lane, out),
         }

@@ -9,7 +9,7 @@ use ledger::Epoch;
 use records::TopicName;
 use rustc_hash::FxHashMap;
 use topics::Attachment;
-use topics::devices::{Answer, LaneId, Objection, Segment, TopicNews};
+use topics::devices::{Answer, LaneId, Objection, Segment, Source, TopicNews};
 
 use super::client::{self, Client, Heard, OwnAttachment};
 use super::guests::{Host, subscriptions_of};
@@ -129,6 +129,23 @@ impl Outlets {
             return false;
         };
         if let Err(Broken) = outlet.on_answers(segment, lane, out) {
+            self.end(guest, lane, out);
+        }
+        true
+    }
+
+    /// The same, for an edge that asks whether the acks of these entries are saved.
+    pub fn on_question(
+        &mut self,
+        (guest, key): (u64, u64),
+        entries: Vec<(Source, u64)>,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> bool {
+        let Some(outlet) = self.wake(guest, lane, out).filter(|outlet| outlet.key == key) else {
+            return false;
+        };
+        if let Err(Broken) = outlet.report_saved(entries, lane) {
             self.end(guest, lane, out);
         }
         true

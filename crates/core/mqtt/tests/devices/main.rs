@@ -1,5 +1,6 @@
 //! Devices that send real packets to one lane, above a storage node and metadata in memory.
 
+mod acks;
 mod crowds;
 mod deletions;
 mod deliveries;
@@ -17,6 +18,8 @@ use mqtt_proto::{Pid, QoS, QosPid};
 use pulsar::Input;
 use rig::Rig;
 use rig::device::{encode, read};
+use topics::devices::{Addressee, DeviceNote};
+use topics::transactions::Letter;
 
 /// Has the lane take all of these bytes, and returns what it has sent that device since the last call.
 fn exchange(rig: &mut Rig, client: ClientId, mut bytes: Vec<u8>) -> Vec<Packet> {
@@ -83,4 +86,41 @@ fn completions(packets: &[Packet]) -> Vec<u8> {
 
 fn farewell(answers: &[Packet]) -> Option<Code> {
     if let Packet::Disconnect(end) = answers.last()? { Some(end.reason_code) } else { None }
+}
+
+fn unsubscription(filter: &str) -> Vec<u8> {
+    encode(v5::Unsubscribe::new(Pid::default(), vec![filter.try_into().unwrap()]))
+}
+
+/// A device's answers to the messages and the releases among these packets.
+fn acks(packets: &[Packet]) -> Vec<u8> {
+    let ack = |packet: &Packet| match packet {
+        Packet::Publish(v5::Publish { qos_pid: QosPid::Level1(pid), .. }) => {
+            encode(v5::Puback::new_success(*pid))
+        }
+        Packet::Publish(v5::Publish { qos_pid: QosPid::Level2(pid), .. }) => {
+            encode(v5::Pubrec::new_success(*pid))
+        }
+        Packet::Pubrel(release) => encode(v5::Pubcomp::new_success(release.pid)),
+        _ => Vec::new(),
+    };
+    packets.iter().flat_map(ack).collect()
+}
+
+/// Sends these bytes, and answers all that comes until nothing does. Returns all that has come.
+fn converse(rig: &mut Rig, client: ClientId, bytes: Vec<u8>) -> Vec<Packet> {
+    let mut all = exchange(rig, client, bytes);
+    let mut answered = 0;
+    while answered < all.len() {
+        let bytes = acks(&all[answered..]);
+        answered = all.len();
+        all.extend(exchange(rig, client, bytes));
+    }
+    all
+}
+
+fn post(rig: &mut Rig, note: DeviceNote) {
+    let lane = &mut rig.server.lane;
+    lane.post(Letter::Device(Addressee::Lane(lane.id()), Box::new(note)));
+    rig.settle(None);
 }

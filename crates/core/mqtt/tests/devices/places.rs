@@ -1,17 +1,15 @@
 //! A session has 64 places for topics, and a topic that it has left gives its place up.
 
-use topics::devices::{Addressee, DeviceNote, Edge, EdgeNews, HomeAsk, SessionName, TopicNews};
-use topics::transactions::Letter;
+use std::ops::Range;
+
+use topics::admin::{Request, RequestId, Verb};
+use topics::devices::{Edge, EdgeNews, HomeAsk, SessionName, TopicNews};
 
 use super::crowds::depot;
 use super::*;
 
 fn order(id: u16, truck: usize) -> Vec<u8> {
     encode(message(id, &format!("truck-{truck}/orders"), 1 + truck))
-}
-
-fn unsubscription(filter: &str) -> Vec<u8> {
-    encode(v5::Unsubscribe::new(Pid::default(), vec![filter.try_into().unwrap()]))
 }
 
 /// Goes on until the lane has read all of these bytes.
@@ -29,12 +27,6 @@ fn stored(answers: &[Packet]) -> usize {
 
 fn is_granted(answers: &[Packet]) -> bool {
     matches!(&answers[0], Packet::Suback(it) if it.topics[0] as u8 <= 2)
-}
-
-fn post(rig: &mut Rig, note: DeviceNote) {
-    let lane = &mut rig.server.lane;
-    lane.post(Letter::Device(Addressee::Lane(lane.id()), Box::new(note)));
-    rig.tick(None);
 }
 
 #[test]
@@ -144,4 +136,105 @@ fn a_late_copy_of_a_replacement_does_not_unlist_a_topic_to_which_the_session_has
     let (screen, answers) = resumed(&mut rig, "screen");
     let later = exchange(&mut rig, screen, completions(&answers));
     assert_eq!(payloads(&[answers, later].concat()).len(), 1);
+}
+
+fn page(trucks: Range<usize>) -> impl Iterator<Item = mqtt_proto::TopicFilter> {
+    trucks.map(|truck| format!("truck-{truck}/orders").as_str().try_into().unwrap())
+}
+
+fn open_page(trucks: Range<usize>, level: QoS) -> Vec<u8> {
+    let wishes = page(trucks).map(|filter| (filter, v5::SubscriptionOptions::new(level)));
+    encode(v5::Subscribe::new(Pid::default(), wishes.collect()))
+}
+
+fn close_page(trucks: Range<usize>) -> Vec<u8> {
+    encode(v5::Unsubscribe::new(Pid::default(), page(trucks).collect()))
+}
+
+fn count_granted(answers: &[Packet]) -> usize {
+    let codes =
+        answers.iter().filter_map(|it| if let Packet::Suback(it) = it { Some(&it.topics) } else { None });
+    codes.flatten().filter(|&&code| code as u8 <= 2).count()
+}
+
+fn send_orders(rig: &mut Rig, trucks: Range<usize>, level: fn(Pid) -> QosPid) {
+    for truck in trucks {
+        let desk = connected(rig, "desk", 0);
+        let order = message(1, &format!("truck-{truck}/orders"), 1 + truck);
+        exchange(rig, desk, encode(v5::Publish { qos_pid: level(Pid::default()), ..order }));
+    }
+}
+
+#[test]
+fn a_late_ack_takes_no_message_of_the_next_topic_in_its_place() {
+    let count_orders = || {
+        let mut rig = depot();
+        let screen = connected(&mut rig, "screen", 3600);
+        exchange(&mut rig, screen, open_page(0..40, QoS::Level1));
+        send_orders(&mut rig, 0..40, QosPid::Level1);
+        let unacked = exchange(&mut rig, screen, close_page(0..40));
+        assert_eq!(count_granted(&exchange(&mut rig, screen, open_page(40..80, QoS::Level1))), 40);
+        send_orders(&mut rig, 40..80, QosPid::Level1);
+        payloads(&converse(&mut rig, screen, acks(&unacked))).len()
+    };
+    assert_eq!(count_orders(), 40);
+    probe::plant(Some(probe::Bug::DeliveryKnownByIndex));
+    assert!(count_orders() < 40);
+}
+
+#[test]
+fn a_page_of_filters_waits_for_the_places_of_a_page_that_is_still_being_delivered() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 3600);
+    exchange(&mut rig, screen, open_page(0..60, QoS::Level2));
+    send_orders(&mut rig, 0..60, QosPid::Level2);
+    let unacked = exchange(&mut rig, screen, close_page(0..60));
+    let answers = converse(&mut rig, screen, [open_page(60..120, QoS::Level2), acks(&unacked)].concat());
+    assert_eq!(count_granted(&answers), 60);
+}
+
+#[test]
+fn a_filter_is_refused_in_the_end_if_its_device_never_finishes_the_delivery_that_has_the_place() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 3600);
+    exchange(&mut rig, screen, open_page(0..64, QoS::Level2));
+    send_orders(&mut rig, 0..1, QosPid::Level2);
+    exchange(&mut rig, screen, [close_page(0..1), open_page(64..65, QoS::Level2)].concat());
+    (0..44).for_each(|_| rig.tick(None));
+    let answers = exchange(&mut rig, screen, Vec::new());
+    assert!(matches!(&answers[..], [Packet::Suback(_)]) && count_granted(&answers) == 0, "{answers:?}");
+}
+
+#[test]
+fn a_topic_with_an_unfinished_delivery_of_an_earlier_connection_keeps_its_place() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 3600);
+    exchange(&mut rig, screen, open_page(0..64, QoS::Level2));
+    send_orders(&mut rig, 0..1, QosPid::Level2);
+    let sent = exchange(&mut rig, screen, close_page(0..64));
+    exchange(&mut rig, screen, acks(&sent));
+    rig.input(Input::ClientClosed(screen));
+    let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new("screen".into(), 0) };
+    connect.properties.session_expiry_interval = Some(3600);
+    let screen = rig.open_device();
+    let answers = converse(&mut rig, screen, [encode(connect), open_page(64..65, QoS::Level2)].concat());
+    assert_eq!((count_granted(&answers), farewell(&answers)), (1, None));
+}
+
+#[test]
+fn a_device_does_not_bring_back_a_deleted_topic_that_it_has_left() {
+    for rig in [Rig::new(Tuning::default()), Rig::at_first_level(Tuning::default())] {
+        let mut rig = super::crowds::as_depot(rig);
+        let screen = connected(&mut rig, "screen", 3600);
+        exchange(&mut rig, screen, [open_page(0..1, QoS::Level1), close_page(0..1)].concat());
+        let topic: records::TopicName = "truck-0".parse().unwrap();
+        let request = Request { topic: topic.clone(), verb: Verb::Delete };
+        rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), request)));
+        (0..80).for_each(|_| rig.tick(None));
+        let shard = rig.server.lane.shard_of(&topic);
+        assert!(rig.server.lane.device_store(shard, &topic).is_err());
+        assert_eq!(count_granted(&exchange(&mut rig, screen, open_page(0..1, QoS::Level1))), 1);
+        send_orders(&mut rig, 0..1, QosPid::Level1);
+        assert_eq!(payloads(&exchange(&mut rig, screen, Vec::new())).len(), 1);
+    }
 }

@@ -62,8 +62,12 @@ impl DeviceNote {
                     size_of_val(&held[..]) + NAME * filters.len()
                 }
                 TopicNews::Parcels { segment, .. } => segment.items.iter().map(Parcel::bytes).sum(),
+                TopicNews::AcksSaved { entries, .. } => size_of_val(&entries[..]),
                 _ => 0,
             },
+            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::AreAcksSaved(_, entries), .. }) => {
+                size_of_val(&entries[..])
+            }
             _ => 0,
         };
         size_of::<Self>() + lists
@@ -274,6 +278,8 @@ pub enum GuestAsk {
     /// The same as `Listen`, with how many messages its device takes at a time, and with its home's history if the session
     /// [is in doubt](EdgeNews::ConnectedInDoubt).
     ListenWith { run: u64, levels: u8, receive_max: u16, home: Option<History> },
+    /// Asks the run with this key for [`TopicNews::AcksSaved`], about these entries.
+    AreAcksSaved(u64, Vec<(Source, u64)>),
 }
 
 /// Where a device's new subscription begins.
@@ -343,6 +349,8 @@ pub enum TopicNews {
     Departed,
     /// The question has arrived, and waits its turn.
     Queued,
+    /// This guest is offered nothing more of the entries at these offsets, under any owner.
+    AcksSaved { guest: u64, entries: Vec<(Source, u64)> },
 }
 
 /// A stretch of what one side of a run has to say, and how much it has heard from the other.
@@ -391,6 +399,10 @@ pub enum Parcel {
     ReleaseAllBut(Vec<u16>),
     /// The tags of the other filters that the next offer matches.
     Tags(Vec<u32>),
+    /// After the change with this serial number, the guest has no filter and no delivery at level 2. That is saved.
+    Finished(u64),
+    /// The run's [`History::skips`], unless there are none. After a skip, an offset may name another message than before.
+    Skips(u64),
 }
 
 impl Parcel {
@@ -398,7 +410,7 @@ impl Parcel {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Offer(offer) => offer.name.len() + offer.entry.len(),
-            Self::Release(_) | Self::ReleaseAllBut(_) => 0,
+            Self::Release(_) | Self::ReleaseAllBut(_) | Self::Finished(_) | Self::Skips(_) => 0,
             Self::Slice(slice) => slice.len(),
             Self::Tags(tags) => size_of_val(&tags[..]),
         }

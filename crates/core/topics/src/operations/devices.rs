@@ -257,6 +257,11 @@ impl<'a> DeviceStore<'a> {
         self.shard.writer.when_durable_soon(Action::Post(Box::new(letter)));
     }
 
+    /// The same, without bringing the next commit forward.
+    pub fn post_after_next_commit(&mut self, letter: Letter) {
+        self.shard.writer.after_next_commit(Action::Post(Box::new(letter)), self.now);
+    }
+
     /// Sends a letter once this guest no longer [awaits digests](Guest::awaits_digests). It replaces the guest's last such letter.
     pub fn post_when_searched(&mut self, number: u64, letter: Letter) {
         assert!(self.level() >= Level::TWO, "level 1 could not save what is found");

@@ -7,15 +7,16 @@ mod reading_ahead;
 use std::time::Duration;
 
 use lane::traffic::Work;
-use ledger::Time;
+use ledger::{Level, Time};
 use mqtt_proto::QosPid;
-use mqtt_proto::v5::{Connack, Disconnect, DisconnectReasonCode as Code, Packet};
+use mqtt_proto::v5::{Connack, Disconnect, DisconnectReasonCode as Code, Packet, Subscribe};
 use security::TokenKeys;
 use smol_str::SmolStr;
 use topics::devices::{GuestAsk, HomeAsk};
 
 use super::admission::Need;
 use super::deliveries::Deliveries;
+use super::departures::Demand;
 use super::early::Early;
 use super::handshake::{Applicant, Application};
 use super::hold::Hold;
@@ -26,6 +27,7 @@ use super::socket::{Cx, Refusal};
 use super::subscribing::Pending;
 use crate::home::keep_alive_of;
 use crate::letters::to_home;
+use crate::names::pattern_of;
 use crate::packets::Frame;
 use crate::port::Devices;
 use crate::retry::{PATIENCE, Retry};
@@ -39,6 +41,8 @@ pub struct Connection {
     publishing: Publishing,
     deliveries: Deliveries,
     pending: Option<Box<Pending>>,
+    /// A `SUBSCRIBE` that waits for places. Only the device's acks are read meanwhile, since those may free them.
+    unplaced: Option<Box<(Subscribe, Demand)>>,
     /// When it next tries to put back the filters that a topic has refused, and how often it has.
     restore_at: Time,
     restorations: u32,
@@ -123,6 +127,7 @@ impl Connection {
             publishing,
             deliveries,
             pending: None,
+            unplaced: None,
             restore_at: now + RESTORE_AFTER,
             restorations: 0,
             retry: Retry::default(),
@@ -160,12 +165,22 @@ impl Connection {
         !matches!(self.phase, Phase::Open)
             || self.pending.is_some()
             || self.links.socket.has_many_replies()
-            || (work != Work::Ack && self.links.awaits_place(|| self.links_in_use()))
+            || (work != Work::Ack && self.awaits_places())
             || (work == Work::Publish && self.reprieve.is_none() && self.publishing.is_full())
     }
 
-    fn links_in_use(&self) -> u64 {
-        self.publishing.links_in_use() | self.deliveries.links_in_use()
+    fn awaits_places(&self) -> bool {
+        self.unplaced.is_some() || self.links.awaits_place(|| self.deliveries.links_at_level_2())
+    }
+
+    /// Acts on a `SUBSCRIBE`, unless it must wait for places.
+    fn subscribe(&mut self, subscribe: Subscribe, demand: Demand, cx: &mut Cx) -> Result<(), Refusal> {
+        if self.pending.is_some() || (self.links.awaits_places(&demand) && cx.lane.level() >= Level::TWO) {
+            self.unplaced = Some(Box::new((subscribe, demand)));
+        } else {
+            self.pending = Some(Box::new(Pending::subscribe(subscribe, &mut self.links, cx)?));
+        }
+        Ok(())
     }
 
     /// The device is being left unread, so its pings may be stuck. Each side is told that the other is alive.
@@ -183,9 +198,6 @@ impl Connection {
         if let Packet::Pingreq = packet {
             self.excused_at = self.heard_at;
         }
-        if self.links.is_full() {
-            self.links.in_use = self.links_in_use();
-        }
         let links = &mut self.links;
         match packet {
             Packet::Publish(_) if self.reprieve.is_some() => {}
@@ -194,11 +206,12 @@ impl Connection {
             Packet::Subscribe(_) if self.is_disowned => {}
             Packet::Publish(publish) => self.publishing.on_publish(publish, links, cx)?,
             Packet::Pubrel(pubrel) => self.publishing.on_pubrel(pubrel.pid, links, cx)?,
-            Packet::Puback(puback) => self.deliveries.on_puback(puback.pid, links),
-            Packet::Pubrec(pubrec) => self.deliveries.on_pubrec(&pubrec, links),
+            Packet::Puback(puback) => self.deliveries.on_puback(puback.pid, links, cx),
+            Packet::Pubrec(pubrec) => self.deliveries.on_pubrec(&pubrec, links, cx),
             Packet::Pubcomp(pubcomp) => self.deliveries.on_pubcomp(pubcomp.pid, links),
             Packet::Subscribe(subscribe) => {
-                self.pending = Some(Box::new(Pending::subscribe(subscribe, links, cx)?))
+                let demand = links.demand_of(subscribe.topics.iter().map(|(text, _)| pattern_of(text)));
+                self.subscribe(subscribe, demand, cx)?
             }
             Packet::Unsubscribe(unsubscribe) => {
                 self.pending = Some(Box::new(Pending::unsubscribe(unsubscribe, links)))
@@ -298,8 +311,8 @@ impl Connection {
             }
         }
         self.is_etcd_away = is_in_doubt && self.hold.is_vouched_for(now.time);
-        for index in 0..self.links.all.len() {
-            if self.links.all[index].has_lost_run(cx.lane) {
+        for index in self.links.indexes() {
+            if self.links[index].has_lost_run(cx.lane) {
                 self.restart_run(index, cx);
             }
         }
@@ -320,6 +333,7 @@ impl Connection {
     pub fn is_at_rest(&self, now: Time) -> bool {
         matches!(self.phase, Phase::Open)
             && self.early.is_none()
+            && self.unplaced.is_none()
             && !self.deliveries.has_unsent()
             && self.links.all.iter().all(|link| link.is_at_rest(now))
     }
@@ -362,6 +376,9 @@ impl Connection {
                 self.heard_at = now;
             }
             Phase::Open => {
+                if let Some((subscribe, demand)) = self.unplaced.take().map(|unplaced| *unplaced) {
+                    self.subscribe(subscribe, demand, cx)?;
+                }
                 if let Some(pending) = self.pending.take_if(|_| Pending::is_due(&self.links))
                     && let Some(packet) = pending.into_packet()
                 {
@@ -394,12 +411,12 @@ impl Connection {
                 cx.lane.post(to_home(cx.lane, &me.session, ask));
             }
         } else if !(self.is_over() || (awaits_place && !self.has_connack())) {
-            for index in 0..self.links.all.len() {
-                if self.links.all[index].must_join() && (!may_join || self.links.is_still_listed(index)) {
+            for index in self.links.indexes() {
+                if self.links[index].must_join() && (!may_join || self.links.is_still_listed(index)) {
                     continue;
                 }
                 self.has_its_lane = true;
-                let link = &mut self.links.all[index];
+                let link = &mut self.links.all[usize::from(index.0)];
                 link.speak(&self.links.me, cx.lane);
                 waited = waited.max(link.waited(now));
                 if !(self.is_etcd_away && matches!(self.phase, Phase::Open)) {

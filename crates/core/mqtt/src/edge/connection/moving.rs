@@ -5,6 +5,7 @@ use ledger::{ShardId, Time};
 use topics::devices::Edge;
 
 use super::{Connection, Phase, RESTORE_AFTER};
+use crate::edge::ids::LinkIndex;
 use crate::edge::socket::Cx;
 
 impl Connection {
@@ -32,7 +33,7 @@ impl Connection {
         self.publishing.charge_to(&elastic);
         self.early.iter_mut().for_each(|early| early.charge_to(&elastic));
         if probe::planted(probe::Bug::MoveSettlesQueue) {
-            self.publishing.on_stored(0, links.all[0].highest_count(), links, cx);
+            self.publishing.on_stored(LinkIndex(0), links.all[0].highest_count(), links, cx);
         }
         self.hold.change_clock(left_at, now);
         (self.heard_at, self.excused_at, self.restore_at) = (now, now, now + RESTORE_AFTER);

@@ -3,9 +3,10 @@
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use records::TopicName;
 use security::Right;
-use topics::devices::{EdgeNews, Filter, Objection, TopicNews};
+use topics::devices::{EdgeNews, Filter, GuestAsk, Objection, TopicNews};
 
 use super::{Connection, End, Phase};
+use crate::edge::ids::{GuestNumber, LinkIndex, LinkNumber, Slot};
 use crate::edge::link::Stage;
 use crate::edge::links::may_consume;
 use crate::edge::socket::{Cx, Refusal};
@@ -63,16 +64,23 @@ impl Connection {
                 return self.on_news(EdgeNews::Connected { birth, epoch, topics }, cx);
             }
             (EdgeNews::Admitted { guest, slot }, _) => {
-                self.links.all.iter_mut().for_each(|link| link.on_admitted((guest, slot), false))
+                self.on_admitted((GuestNumber(guest), Slot(slot)), false, cx)
             }
             (EdgeNews::AdmittedToRead { guest, slot }, _) => {
-                self.links.all.iter_mut().for_each(|link| link.on_admitted((guest, slot), true))
+                self.on_admitted((GuestNumber(guest), Slot(slot)), true, cx)
             }
-            (EdgeNews::FromTopic(number, news), _) => self.on_topic_news(number.into(), news, cx)?,
-            (EdgeNews::ToLink(number, news), _) => self.on_topic_news(number, news, cx)?,
+            (EdgeNews::FromTopic(number, news), _) => {
+                self.on_topic_news(LinkNumber(number.into()), news, cx)?
+            }
+            (EdgeNews::ToLink(number, news), _) => self.on_topic_news(LinkNumber(number), news, cx)?,
             _ => {}
         }
         Ok(())
+    }
+
+    fn on_admitted(&mut self, admission: (GuestNumber, Slot), awaits_will: bool, cx: &mut Cx) {
+        self.links.all.iter_mut().for_each(|link| link.on_admitted(admission, awaits_will));
+        self.deliveries.release_orphans(&mut self.links, cx);
     }
 
     fn resume(
@@ -95,10 +103,10 @@ impl Connection {
         self.links.join_common_topic(cx);
     }
 
-    fn on_topic_news(&mut self, number: u64, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
+    fn on_topic_news(&mut self, number: LinkNumber, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
         let links = &mut self.links;
-        let Some(index) = links.all.iter().position(|link| link.number == number) else { return Ok(()) };
-        let link = &mut links.all[index];
+        let Some(index) = links.indexes().find(|&index| links[index].number == number) else { return Ok(()) };
+        let link = &mut links.all[usize::from(index.0)];
         if matches!(news, TopicNews::Joined { .. } | TopicNews::JoinedWithProofs { .. } | TopicNews::Absent) {
             self.hold.vouch(cx.lane.now().time);
         }
@@ -123,9 +131,7 @@ impl Connection {
                 link.queued_at = cx.lane.now().time
             }
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
-            (TopicNews::Released(releases), _) => {
-                self.publishing.on_released(index as u8, releases, links, cx)
-            }
+            (TopicNews::Released(releases), _) => self.publishing.on_released(index, releases, links, cx),
             // A topic that cannot be made again must not lock its devices out.
             (TopicNews::Refused(Objection::OverLimit(reason) | Objection::Unfit(reason)), Stage::Joining)
                 if is_restoring =>
@@ -151,8 +157,7 @@ impl Connection {
                 link.restore_filters();
             }
             (TopicNews::JoinedWithProofs { guest, held, filters, must_listen }, Stage::Resuming) => {
-                link.enter(Stage::Joined(guest));
-                self.publishing.inherit(index as u8, held);
+                link.enter(Stage::Joined(GuestNumber(guest)));
                 let uncopied =
                     filters.iter().filter(|filter| links.me.is_kept && !link.expected.contains(filter));
                 let uncopied: Vec<_> = uncopied.cloned().collect();
@@ -160,19 +165,29 @@ impl Connection {
                 link.expected.extend(uncopied);
                 link.expected.shrink_to_fit();
                 link.restore_filters();
+                self.publishing.inherit(index, held, links);
                 if must_listen {
                     self.resume_deliveries(index, filters, cx);
                 }
             }
             (TopicNews::JoinedWithProofs { guest, .. }, Stage::Joining) => {
                 let has_filters = link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty());
-                if has_filters && link.guest != Some(guest) {
+                if has_filters && link.guest != Some(GuestNumber(guest)) {
                     let reason = format!("{} has been deleted, with its subscriptions", link.topic);
                     return Err(End::CutShort(Refusal::new(Code::AdministrativeAction, reason)));
                 }
-                link.enter(Stage::Joined(guest));
+                link.enter(Stage::Joined(GuestNumber(guest)));
             }
-            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _)) if unknown == guest => {
+            // To join again could make a deleted topic anew, for a session that has left it.
+            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _))
+                if unknown == guest.0 && link.wants_nothing() =>
+            {
+                link.enter(Stage::Absent);
+                link.guest = None;
+                self.end_run(index, cx);
+                self.deliveries.release_orphans(&mut self.links, cx);
+            }
+            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _)) if unknown == guest.0 => {
                 probe::reached("devices: a connection joins a topic again");
                 link.enter(Stage::Joining);
                 if link.run().is_some() {
@@ -180,7 +195,7 @@ impl Connection {
                 }
             }
             (TopicNews::Changed(serial, refused), _) => {
-                if subscribing::on_changed(index, serial, refused.is_none(), links)
+                if subscribing::on_changed(index, serial, refused.is_none(), cx.lane.now().time, links)
                     && let Some((reason, pending)) = refused.zip(self.pending.as_mut())
                 {
                     pending.on_refused(index, &reason, links);
@@ -197,27 +212,39 @@ impl Connection {
                     self.deliveries.on_parcel(index, parcel, links, cx);
                 }
             }
+            (TopicNews::AcksSaved { guest, entries }, _) if link.guest == Some(GuestNumber(guest)) => {
+                link.subscriber.iter_mut().for_each(|own| own.acks.on_saved(&entries))
+            }
             (TopicNews::RunEnded(key), _) if link.run().is_some_and(|run| run.key == Some(key)) => {
                 self.restart_run(index, cx)
             }
             _ => {}
         }
+        if self.links[index].has_finished_run() {
+            self.links[index].tell(GuestAsk::Leave, &self.links.me, cx.lane);
+            self.end_run(index, cx);
+        }
         Ok(())
     }
 
-    fn resume_deliveries(&mut self, index: usize, filters: Vec<Filter>, cx: &mut Cx) {
+    fn resume_deliveries(&mut self, index: LinkIndex, filters: Vec<Filter>, cx: &mut Cx) {
         // The device cannot be told that its messages wait for the right, but the operator can.
-        _ = self.links.check(&self.links.all[index].topic, Right::Consume, cx);
-        let link = &mut self.links.all[index];
-        let subscriber = link.as_subscriber();
+        _ = self.links.check(&self.links[index].topic, Right::Consume, cx);
+        let subscriber = self.links[index].as_subscriber();
         subscriber.filters = filters.into_iter().map(|filter| filter.text).collect();
         subscriber.is_resumed = true;
-        self.links.kept.set(self.links.kept.amount() + subscriber.bytes());
+        let bytes = subscriber.bytes();
+        self.links.kept.set(self.links.kept.amount() + bytes);
     }
 
-    pub(super) fn restart_run(&mut self, index: usize, cx: &mut Cx) {
+    fn end_run(&mut self, index: LinkIndex, cx: &mut Cx) {
+        self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
+        self.links[index].end_run();
+    }
+
+    pub(super) fn restart_run(&mut self, index: LinkIndex, cx: &mut Cx) {
         probe::reached("devices: a run of deliveries is begun again");
         self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
-        self.links.all[index].begin_run(cx.lane);
+        self.links[index].begin_run(cx.lane);
     }
 }

@@ -6,6 +6,7 @@
 
 mod lost_ids;
 mod retained;
+mod saved_acks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -96,12 +97,17 @@ pub struct Outlet {
     next_number: u16,
     /// The last of the lost IDs that it has released. Once that is answered, the device has read all before it.
     awaited_release: Option<u16>,
+    /// The serial number of the change after which it has last said that the guest has finished.
+    finished_at: Option<u64>,
+    /// How many entries it has reported since it has last hurried a commit for that.
+    unhurried: usize,
     saves: Saves,
     charge: Charge,
 }
 
 struct Offered {
     bytes: usize,
+    level: u8,
     /// Present at level 2.
     number: Option<u16>,
     /// Whether an earlier run has given it that number.
@@ -142,6 +148,11 @@ impl Outlet {
         let guest = store.guest(number).expect("it has just been found");
         // A deposed owner must say nothing from its memory.
         let mut saves = Saves { is_needed: true, ..Saves::default() };
+        if let skips @ 1.. = store.history().skips
+            && store.level() >= Level::TWO
+        {
+            saves.push(Parcel::Skips(skips));
+        }
         let mut unsettled = BTreeMap::new();
         for (&number, &handing) in &guest.handing {
             if let Handing::Offered(place) = handing {
@@ -174,6 +185,8 @@ impl Outlet {
             owes_retained: false,
             next_number: 0,
             awaited_release: None,
+            finished_at: None,
+            unhurried: 0,
             saves,
             charge: account.charge(0),
         }
@@ -235,16 +248,19 @@ impl Outlet {
         out: &mut impl Protocol,
     ) -> Result<(), Broken> {
         self.heard_at = lane.now().time;
+        let mut acked = Vec::new();
         for answer in self.stream.take(segment) {
             self.moved_at = self.heard_at;
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
                 Answer::Taken(place) | Answer::Dropped(place, _) => {
-                    let Some(Offered { bytes, mut number, is_inherited, tap }) = self.offered.remove(&place)
+                    let Some(Offered { bytes, level, mut number, is_inherited, tap }) =
+                        self.offered.remove(&place)
                     else {
                         continue;
                     };
                     self.offered_bytes -= bytes;
+                    acked.extend((level == 1).then_some((place.source, place.offset)));
                     if let Answer::Dropped(_, reason) = answer {
                         let store = &mut self.store(lane)?;
                         if let Some(tap) = self.taps.iter().find(|own| Some(own.consumer) == tap) {
@@ -270,7 +286,7 @@ impl Outlet {
                 }
             }
         }
-        Ok(())
+        self.report_saved(acked, lane)
     }
 
     /// Makes sure that a message does not come again, and then has its number released.
@@ -337,6 +353,7 @@ impl Outlet {
             look = self.offer_next(lane, out)?;
             draws += 1;
         }
+        self.report_finish(lane)?;
         for index in 0..self.taps.len() {
             if let messages @ 1.. = mem::take(&mut self.taps[index].unreadable) {
                 self.store(lane)?.note_drop(
@@ -369,6 +386,20 @@ impl Outlet {
             );
         }
         Ok(look != Look::Idle)
+    }
+
+    /// Tells the edge when the guest needs no run any more. Only then can the topic give up its place in the session.
+    fn report_finish(&mut self, lane: &mut Lane) -> Result<(), Broken> {
+        if !self.taps.is_empty() || self.awaited_release.is_some() || lane.level() < Level::TWO {
+            return Ok(());
+        }
+        let store = self.store(lane)?;
+        let guest = store.guest(self.guest).ok_or(Broken)?;
+        if !guest.must_listen() && self.finished_at.replace(guest.changes) != Some(guest.changes) {
+            self.saves.is_needed = true;
+            self.saves.push(Parcel::Finished(guest.changes));
+        }
+        Ok(())
     }
 
     fn pass_parcels_on(&mut self, now: Time) {
@@ -431,9 +462,10 @@ impl Outlet {
         let bytes = offer.entry.len() + front.iter().map(Bytes::len).sum::<usize>();
         self.offered_bytes += bytes;
         self.at_edge += bytes;
-        if let Some(earlier) =
-            self.offered.insert(place, Offered { bytes, number, is_inherited: inherited.is_some(), tap })
-        {
+        if let Some(earlier) = self.offered.insert(
+            place,
+            Offered { bytes, level: offer.level, number, is_inherited: inherited.is_some(), tap },
+        ) {
             self.offered_bytes -= earlier.bytes;
         }
         for piece in front {
