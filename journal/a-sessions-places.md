@@ -30,4 +30,6 @@ We first meant the guest's durable departure to protect the count. It could not,
 
 A replacement takes four syncs in a row: the departure, the join, the home's list and the producer's attach. Up to 64 are under way at once. A subscriber at QoS 2 gets 512 `PUBREL`s for each, since nothing records whether the place has had deliveries at that level. While all 64 links are busy, the next packet waits for one, even if its own topic has a place.
 
+At first the edge judged by itself whether a topic had anything under way, which [lost a message](bugs/a-late-ack-took-another-topics-message.md) and [sent devices away](bugs/a-place-was-given-up-by-guesswork.md). Now the topic says so, and its run ends.
+
 The simulator's devices have two topics, so only the tests in `mqtt/tests/devices/places.rs` and the case `devices/screen-watches-truck-after-truck` reach this.

@@ -139,6 +139,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A large snapshot stopped its shard for good](large-snapshot-stopped-its-shard.md)
 - [A large unconfirmed tail was never recovered](large-tail-was-never-recovered.md)
 - [A last chunk without its others is searched for back to the topic's start](an-orphan-chunk-reads-the-topic.md)
+- [A late ack took another topic's message](a-late-ack-took-another-topics-message.md)
 - [A late deletion or skip acted on what came after it](a-late-request-acted-on-what-came-after-it.md)
 - [A late doubling of Go's queue was taken for a message](a-late-doubling-was-taken-for-a-message.md)
 - [A late member vouched for a restore](a-late-member-vouched-for-a-restore.md)
@@ -295,6 +296,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A seek to the time of the first row cost a later view its table](a-seek-to-the-first-row-lost-the-table.md)
 - [A seek took another topic's ID at its word](a-seek-took-another-topics-id.md)
 - [A send's error followed receipts that were withheld](an-error-followed-withheld-receipts.md)
+- [A session's place was given up by guesswork](a-place-was-given-up-by-guesswork.md)
 - [A shard that took over two seconds to load was never served again](slow-load-lost-its-shard.md)
 - [A shard that was about to recover advised `accept-loss`](false-alarm-of-lost-messages.md)
 - [A share missed a new topic's first messages, if a new member came before an old one](a-newcomer-began-a-share-too-late.md)
@@ -404,6 +406,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [An accepted loss undid the shards' half of a change](an-accepted-loss-undid-half-a-change.md)
 - [An ack covered a message that a transaction held](an-ack-covered-a-held-message.md)
 - [An ack was refused once its ID had been packed into 64 bits](a-packed-id-was-refused.md)
+- [An acked order came again on a live connection](an-acked-order-came-again.md)
 - [An admission read two moments](an-admission-read-two-moments.md)
 - [An admitted change of schema gave consumers wrong values](a-changed-schema-gave-wrong-values.md)
 - [An alias made a packet too large, and a refused message was released](an-alias-made-a-packet-too-large.md)
@@ -687,6 +690,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Under a time to live, receipts came in bursts while the disks were behind](receipts-came-in-bursts.md)
 - [Under a time to live, receipts waited for a snapshot](receipts-waited-for-a-snapshot.md)
 - [Under the chart, a retired token key would have stayed trusted](the-chart-kept-a-retired-key.md)
+- [Under TLS a device's goodbye was dropped](tls-dropped-a-goodbye.md)
 - [Waiting producers kept 120 MB each](held-requests-kept-their-properties.md)
 - [What a consumer's client decides alone](what-consumers-decide-alone.md)
 - [What only skipped nodes knew of the catalogue was overwritten](skipped-nodes-changes-were-overwritten.md)

@@ -23,6 +23,8 @@ pub(crate) struct Tls {
     undecrypted: Vec<u8>,
     /// The [`credentials::revocation_count`] at which the peer was last found good.
     judged_at: u64,
+    /// Why nothing more can be received. All that was decrypted before is read first.
+    failure: Option<io::Error>,
 }
 
 impl Tls {
@@ -32,6 +34,7 @@ impl Tls {
             was_cut_short: false,
             undecrypted: Vec::new(),
             judged_at: 0,
+            failure: None,
         })
     }
 
@@ -99,18 +102,26 @@ impl Tls {
                     return Ok(count);
                 }
                 Ok(more) => count += more,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                Err(error) if error.kind() == ErrorKind::WouldBlock && self.failure.is_none() => {
                     self.was_cut_short = received > count + OVERHEAD_BYTES_MAX;
                     input.wanted = if self.connection.is_handshaking() { 0 } else { buffer.len() - count };
-                    if self.was_cut_short || !self.receive(input, &mut received)? {
+                    if self.was_cut_short {
                         break;
+                    }
+                    match self.receive(input, &mut received) {
+                        Ok(true) => {}
+                        Ok(false) => break,
+                        Err(error) => self.failure = Some(error),
                     }
                 }
                 Err(_) if count > 0 => {
                     *has_ended = true;
                     break;
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    let failure = self.failure.as_mut().map(|own| mem::replace(own, own.kind().into()));
+                    return Err(failure.unwrap_or(error));
+                }
             }
         }
         // What has arrived counts even if nothing can be sent any more.
@@ -242,6 +253,33 @@ mod tests {
         assert!(first < RECORDS && server.was_cut_short());
         assert_eq!(first + server.read(&mut called, &mut buffer, &mut false).unwrap(), RECORDS);
         assert!(!server.was_cut_short());
+    }
+
+    #[test]
+    fn the_last_bytes_are_read_before_a_reset_or_a_bad_record_that_follows_them() {
+        for is_reset in [true, false] {
+            let [(mut client, mut calling), (mut server, mut called)] = pair();
+            let mut records = Vec::new();
+            client.connection.writer().write_all(b"goodbye").unwrap();
+            client.connection.write_tls(&mut records).unwrap();
+            records.extend(if is_reset { &[][..] } else { &[0; 8] });
+            calling.write_all(&records).unwrap();
+            let mut buffer = vec![0; 1 << 16];
+            while !called.peek(&mut buffer).is_ok_and(|arrived| arrived == records.len()) {}
+            if is_reset {
+                rustix::net::sockopt::set_socket_linger(&*calling, Some(std::time::Duration::ZERO)).unwrap();
+                drop(calling);
+                poll(&mut [PollFd::new(&*called, PollFlags::RDHUP)], None).unwrap();
+            }
+            let mut has_ended = is_reset;
+            let count = server.read(&mut called, &mut buffer, &mut has_ended).unwrap();
+            assert!(&buffer[..count] == b"goodbye" && has_ended);
+            let end = server.read(&mut called, &mut buffer, &mut has_ended).unwrap_err();
+            assert_eq!(
+                end.kind(),
+                if is_reset { ErrorKind::ConnectionReset } else { ErrorKind::InvalidData }
+            );
+        }
     }
 
     #[test]

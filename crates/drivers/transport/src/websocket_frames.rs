@@ -50,7 +50,11 @@ impl Frames {
             if self.left == 0 {
                 self.head.push(bytes[read]);
                 read += 1;
-                self.take_head()?;
+                match self.take_head() {
+                    // The data before a bad frame is still read, and that frame counts as a close.
+                    Err(_) if kept > 0 => self.is_closed = true,
+                    outcome => outcome?,
+                }
                 continue;
             }
             let count = self.left.min((bytes.len() - read) as u64) as usize;
@@ -193,6 +197,14 @@ mod tests {
         ] {
             assert!(Frames::default().unframe(&mut bad).is_err());
         }
+    }
+
+    #[test]
+    fn the_data_before_a_bad_frame_is_read() {
+        let (mut state, mut bytes) =
+            (Frames::default(), [frame(BINARY, b"goodbye"), frame(1, b"a")].concat());
+        let count = state.unframe(&mut bytes).unwrap();
+        assert!(&bytes[..count] == b"goodbye" && state.is_closed());
     }
 
     #[test]
