@@ -102,7 +102,7 @@ fn answer(index: LinkIndex, answer: Answer, links: &mut Links) {
 }
 
 fn is_orphan(origin: Origin, links: &Links) -> bool {
-    origin != Origin::of(origin.index, &links[origin.index])
+    origin != links.origin(origin.index)
 }
 
 /// Passes the device's answer on to the guest from which the delivery has come. A link that is joining again may become another.
@@ -165,7 +165,7 @@ impl Deliveries {
     }
 
     pub fn on_parcel(&mut self, index: LinkIndex, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
-        let origin = Origin::of(index, &links[index]);
+        let origin = links.origin(index);
         match parcel {
             Parcel::Slice(slice) => {
                 if let Some(run) = links[index].run() {
@@ -253,7 +253,7 @@ impl Deliveries {
             && let Some((mut origin, Step::Sent(place))) = self.in_flight.remove(&pid.value())
         {
             if probe::planted(Bug::DeliveryKnownByIndex) {
-                origin = Origin::of(origin.index, &links[origin.index]);
+                origin = links.origin(origin.index);
             }
             answer_origin(origin, Answer::Taken(place), links);
             // At level 1 of the formats, no topic would say when it is saved.
@@ -307,9 +307,7 @@ impl Deliveries {
             let bytes = bytes_of(&offer, &ahead.slices);
             match self.write(index, (&offer, ahead), contents, pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
-                    _ = self
-                        .in_flight
-                        .insert(pid.value(), (Origin::of(index, &links[index]), Step::Sent(offer.place)))
+                    _ = self.in_flight.insert(pid.value(), (links.origin(index), Step::Sent(offer.place)))
                 }
                 Ok(()) if links.socket.is_within_packet() => {}
                 Ok(()) => answer(index, Answer::Taken(offer.place), links),

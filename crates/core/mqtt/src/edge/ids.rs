@@ -1,8 +1,6 @@
 //! The numbers by which a connection knows its topics. Each is used again under other conditions, so each has a type of its own.
 //! Taking one for another has let one topic's ack take another topic's message.
 
-use super::link::Link;
-
 /// Where a link lies among its connection's. The next topic in that place has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkIndex(pub u8);
@@ -23,15 +21,8 @@ pub struct GuestNumber(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Origin {
     pub index: LinkIndex,
-    number: LinkNumber,
-    guest: Option<GuestNumber>,
-}
-
-impl Origin {
-    /// That of the deliveries which the link with this index brings now.
-    pub fn of(index: LinkIndex, link: &Link) -> Self {
-        Self { index, number: link.number, guest: link.guest }
-    }
+    pub number: LinkNumber,
+    pub guest: Option<GuestNumber>,
 }
 
 /// Some of a connection's links.

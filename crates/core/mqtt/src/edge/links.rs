@@ -9,7 +9,7 @@ use records::TopicName;
 use security::{Pass, Right};
 use smallvec::SmallVec;
 
-use super::ids::{LinkIndex, LinkNumber};
+use super::ids::{LinkIndex, LinkNumber, Origin};
 use super::link::{Identity, Link, Stage};
 use super::socket::{Cx, Refusal, Socket};
 use crate::home::too_many_topics;
@@ -46,6 +46,11 @@ impl IndexMut<LinkIndex> for Links {
 impl Links {
     pub fn indexes(&self) -> impl Iterator<Item = LinkIndex> + Clone + use<> {
         (0..self.all.len() as u8).map(LinkIndex)
+    }
+
+    /// That of the deliveries which the link with this index brings now.
+    pub fn origin(&self, index: LinkIndex) -> Origin {
+        Origin { index, number: self[index].number, guest: self[index].guest }
     }
 
     /// The topic that has a name or a filter, if the token has this right on it.
