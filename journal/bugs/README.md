@@ -41,6 +41,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A burst that had long ended moved a shard](faded-burst-moved-a-shard.md)
 - [A busy lane took half a minute to load the shards that it had inherited](a-busy-lane-starved-its-loading.md)
 - [A caller that only looked topics up piled all shards on one broker](lookups-alone-emptied-brokers.md)
+- [A caller without a token escaped its bounds by asking for versions](a-stranger-escaped-its-bounds-by-asking-for-versions.md)
 - [A case of feeds failed by chance](a-case-met-pythons-crash.md)
 - [A catch-up slows publishes in some runs](a-catch-up-slows-publishes.md)
 - [A chunked message was acknowledged with a chunk missing](chunked-message-acknowledged-with-a-chunk-missing.md)
@@ -112,6 +113,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A feed's latest lay before an acknowledged message](a-feeds-latest-lay-before-a-receipt.md)
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
 - [A fenced Go producer forgot its open batch](go-forgot-its-open-batch.md)
+- [A few bytes of Kafka's batches bought seconds of a lane's time](a-few-bytes-of-kafkas-batches-bought-seconds.md)
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
 - [A forgotten Kafka producer could not go on](a-forgotten-kafka-producer-cannot-go-on.md)
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
@@ -156,6 +158,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A log that could not be written ended or stalled every node](unwritable-log-ended-every-node.md)
 - [A long history's contents outgrew a frame](contents-outgrow-a-frame.md)
 - [A long history's contents used up the reserve](contents-used-up-the-reserve.md)
+- [A long property ended every broker that described it](a-long-property-ended-every-broker.md)
 - [A lost device left no will](a-lost-device-left-no-will.md)
 - [A lost pack that the disks still had was never uploaded again](a-lost-pack-was-not-uploaded-again.md)
 - [A lost packet ID still hid an order, if one release did not reach the device](lost-ids-were-released-only-once.md)
@@ -440,6 +443,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [An upgrade failed halfway without etcd 3.4](an-upgrade-failed-without-etcd-3-4.md)
 - [Another cluster's directory replaced both good members](another-clusters-directory-replaced-the-members.md)
 - [Another namespace's retention deleted a salvaged topic](retention-took-a-salvaged-topic.md)
+- [Any token could write as a lane](any-token-could-write-as-a-lane.md)
 - [Archived generations kept the disks full](archived-generations-kept-the-disks-full.md)
 - [At QoS 2, a batch overtook a single message](a-batch-overtook-a-single-message.md)
 - [Batches shrank a device's window at QoS 1](batches-shrank-a-devices-window.md)
@@ -473,6 +477,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Equal message ids in two topics](equal-ids-in-two-topics.md)
 - [Expired retained messages kept their room](expired-retained-messages-kept-their-room.md)
 - [Faults of readers that seek or resume](faults-of-readers-that-seek-or-resume.md)
+- [Five addresses could fill a port's lobby](five-addresses-could-fill-a-ports-lobby.md)
 - [Five changes waited for some other commit](changes-waited-for-another-commit.md)
 - [Five kinds of memory were in no budget](memory-that-no-budget-saw.md)
 - [Flink's source skips the rest of a batch, and repeats after a reconnection](flinks-source-skips-and-repeats.md)
@@ -526,6 +531,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's reader of several partitions was held after a seek of its client's own](java-reader-was-held-after-its-own-seek.md)
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
+- [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)
 - [Leads that nobody has traced](untraced-leads.md)
 - [librdkafka never asked for its offsets again](librdkafka-never-asked-for-its-offsets-again.md)
@@ -564,6 +570,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [One namespace could fill etcd](namespace-could-fill-etcd.md)
 - [One namespace's backlogs starved every other's](one-backlog-starved-the-others.md)
 - [One pause of a broker stopped billing](late-sends-stopped-billing.md)
+- [One publish over HTTP took gigabytes](one-publish-over-http-took-gigabytes.md)
 - [One refused send ended a Go producer for good](refused-send-ended-a-go-producer.md)
 - [One schema stopped a broker's takeovers](schema-stopped-the-control-thread.md)
 - [One silent name server stopped the backup](a-silent-name-server-stopped-the-backup.md)
@@ -619,6 +626,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Several compactions filled the disks together, and none could end](compactions-filled-the-disks-together.md)
 - [Silent sockets kept everybody else waiting](silent-sockets-blocked-a-port.md)
 - [Six hours of restore points named a lost piece](points-named-a-lost-piece.md)
+- [Small requests of Kafka's took gigabytes](small-requests-of-kafkas-took-gigabytes.md)
 - [Sockets' buffers were limited one by one](buffers-had-no-sum.md)
 - [Standalone was ready too early, and refused its first client](standalone-was-ready-too-early.md)
 - [Stats, a deletion and topic watchers each took a broker past 768 MiB](answers-outgrew-their-questions.md)
@@ -653,6 +661,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The next chunk completed a torn header, and was hidden by it](the-next-chunk-completed-a-torn-header.md)
 - [The producer that devices share stayed too long](the-devices-producer-stayed-too-long.md)
 - [The promise check's excuses could hide a loss or a hang](excuses-could-hide-a-loss.md)
+- [The questions of closed connections overflowed a lane's inbox](old-questions-overflowed-a-lanes-inbox.md)
 - [The receipt for a forwarded message's resend named no message](a-forwarded-resend-lacked-its-id.md)
 - [The receipt of a resend named message -1:-1](receipt-of-a-resend-had-no-id.md)
 - [The records of closed generations outgrew a storage node's memory](records-outgrew-a-storage-node.md)
@@ -680,6 +689,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [To a test, every object of the bucket looked deleted](every-object-looked-deleted.md)
 - [Tokens that were meant for something else got in](a-logout-token-logged-in.md)
 - [Turning deduplication on dropped Python's open batch](turning-deduplication-on-dropped-a-batch.md)
+- [Two first frames of Kafka's were misread](two-first-frames-of-kafkas-were-misread.md)
 - [Two Go readers with the same names shared a place](go-namesakes-shared-a-place.md)
 - [Two HTTP callers got one message's ID](http-namesakes-were-merged.md)
 - [Two namesakes on an unknown client made one message of two](unknown-namesakes-mixed-their-chunks.md)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import commands
 import credentials
+import guards
 import harness
 import logins
 import odd_provider
@@ -381,6 +382,7 @@ CASES = by_name(
     kafka_tokens,
     *commands.CASES,
     *credentials.CASES,
+    *guards.CASES,
     *logins.CASES,
     *odd_provider.CASES,
     *rights.CASES,

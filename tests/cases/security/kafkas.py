@@ -57,7 +57,7 @@ def kafka_tokens(_folder):
             "its own topic": (send(settings(truck), "scans"), None),
             "the same by OAUTHBEARER": (send(bearer, "scans"), None),
             "another topic": (send(settings(truck), "invoices"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
-            "another namespace": (send(settings(truck, **{"sasl.username": "public/default"}), "scans"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
+            "another namespace": (send(settings(truck, **{"sasl.username": "public/default"}), "scans"), KafkaError._AUTHENTICATION),
             "a reader's send": (send(settings(billing), "scans"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
             "a forged token": (send(settings(truck[:-4] + "AAAA"), "scans"), KafkaError._AUTHENTICATION),
             "a reader's fetch": (fetch(billing), b"scan"),

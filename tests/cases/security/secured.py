@@ -68,12 +68,13 @@ def topic_in(shard, prefix, shards=SHARDS):
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, *settings, brokers=1, meta=1, shards=SHARDS, port=None):
+    def __init__(self, *settings, brokers=1, meta=1, shards=SHARDS, port=None, gateways=0):
         self.folder = Path(tempfile.mkdtemp(prefix="cluster-"))
         self.vault, self.running, self.shards = self.folder / "vault", {}, shards
         ledgerline("security", "init", "--dir", self.vault)
         options = ["--meta", meta, "--brokers", brokers, "--shards", shards, "--credentials", self.vault]
         options += ["--base-port", port] if port else []
+        options += ["--gateways", gateways, "--set", "gateway:kernel=false"] if gateways else []
         settings = ("storage:journal_bytes=67108864", *settings)
         options += [word for setting in settings for word in ("--set", setting)]
         ledgerline("cluster", "init", "--dir", self.folder / "cluster", *options)
@@ -137,6 +138,12 @@ class Cluster(contextlib.AbstractContextManager):
         return ledgerline(
             "security", "token", "--dir", self.vault, "--subject", subject, *allow, "--valid-for", valid_for
         )
+
+    def tls_of_a_node(self):
+        """For a caller that shows a node's certificate."""
+        tls, key = ssl.create_default_context(cafile=self.authority), next(self.folder.rglob("node.key"))
+        tls.load_cert_chain(key.with_name("node.pem"), key)
+        return tls
 
     def https(self, name=None, seconds=30):
         port = int(re.search(r":(\d+)/", self.nodes[name or self.brokers[0]]["ready_url"])[1])

@@ -57,6 +57,8 @@ pub struct Port {
     pub sent: Option<Vec<(ClientId, Command, Option<Body>)>>,
     /// What devices and Kafka's clients have been sent.
     pub packets: Vec<(ClientId, Vec<u8>)>,
+    /// What Kafka's admins have asked of the admin API.
+    pub admin_requests: Vec<((ClientId, u64), kafka::AdminRequest)>,
     /// Only for those that read frames as a turn does.
     pub traffic: Option<lane::traffic::Traffic>,
     /// Whether questions to the catalogue are left unanswered.
@@ -336,8 +338,11 @@ impl kafka::Sockets for Port {
         self.close(client);
     }
 
-    /// The rig has no admin API, so such a call waits until its connection ends.
-    fn administer(&mut self, _: (ClientId, u64), _: &str, _: Option<&str>, _: kafka::AdminRequest) {}
+    /// The rig has no admin API, so such a call waits until a test answers it.
+    fn administer(&mut self, asker: (ClientId, u64), _: Option<&str>, request: kafka::AdminRequest) -> bool {
+        self.admin_requests.push((asker, request));
+        true
+    }
 }
 
 impl Clients for Port {

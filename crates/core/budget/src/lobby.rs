@@ -12,15 +12,22 @@ use crate::{Budget, Charge};
 #[derive(Debug)]
 pub struct Lobby<S, T> {
     handshakes: Budget<S>,
+    /// One each for sources that have no other. A few floods can take all the rest.
+    first_places: Budget<S>,
     waiting: BTreeMap<S, VecDeque<T>>,
     /// The same sources, by how many of their callers wait.
     by_length: BTreeSet<(usize, S)>,
 }
 
 impl<S: Copy + Ord, T> Lobby<S, T> {
-    /// A lobby that lets this many callers in at a time.
-    pub fn new(handshakes_max: usize) -> Self {
-        Self { handshakes: Budget::new(handshakes_max), waiting: BTreeMap::new(), by_length: BTreeSet::new() }
+    /// A lobby that lets this many callers in at a time, and beyond those one caller each of so many other sources.
+    pub fn new(handshakes_max: usize, first_places: usize) -> Self {
+        Self {
+            handshakes: Budget::new(handshakes_max),
+            first_places: Budget::new(first_places),
+            waiting: BTreeMap::new(),
+            by_length: BTreeSet::new(),
+        }
     }
 
     /// Whether nobody waits.
@@ -39,11 +46,18 @@ impl<S: Copy + Ord, T> Lobby<S, T> {
     /// Lets in a caller whose source has room, from the shortest such line. Its place is free again when the
     /// charge is dropped.
     pub fn admit(&mut self) -> Option<(T, Charge)> {
-        if self.handshakes.used() + 1 >= self.handshakes.limit() {
+        let has_first_place = self.first_places.used() < self.first_places.limit();
+        if self.handshakes.used() + 1 >= self.handshakes.limit() && !has_first_place {
             return None;
         }
-        let place_for =
-            |&(_, source): &(usize, S)| Some((source, self.handshakes.account(&source).try_charge(1)?));
+        let place_for = |&(_, source): &(usize, S)| {
+            let shared = self.handshakes.account(&source);
+            let place = shared.try_charge(1).or_else(|| {
+                let own = self.first_places.account(&source);
+                (has_first_place && shared.held() + own.held() == 0).then(|| own.charge(1))
+            });
+            Some((source, place?))
+        };
         let (source, place) = self.by_length.iter().find_map(place_for)?;
         Some((self.pop(source), place))
     }
@@ -72,8 +86,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_few_sources_that_take_all_they_can_keep_no_other_out() {
+        let (mut lobby, mut inside) = (Lobby::new(684, 340), Vec::new());
+        for source in 0..300 {
+            (0..600).for_each(|caller| lobby.arrive(source, caller));
+            let before = inside.len();
+            inside.extend(std::iter::from_fn(|| lobby.admit()));
+            assert!((1..=513).contains(&(inside.len() - before)), "{source}");
+        }
+        assert!(inside.len() < 1024);
+    }
+
+    #[test]
     fn a_flood_from_one_source_neither_delays_nor_displaces_another() {
-        let mut lobby = Lobby::new(8);
+        let mut lobby = Lobby::new(8, 0);
         (0..100).for_each(|caller| lobby.arrive("flood", caller));
         let mut inside: Vec<_> = std::iter::from_fn(|| lobby.admit()).collect();
         assert_eq!(inside.len(), 6);

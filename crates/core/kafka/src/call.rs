@@ -8,6 +8,11 @@ use crate::session::Session;
 pub trait Call: Send {
     /// Its answer, once it has one. Until then it has seen to it that its connection is stirred or woken.
     fn poll(&mut self, session: &mut Session, homes: &mut Homes, cx: &mut Cx) -> Option<Reply>;
+
+    /// The memory that it has gathered for its answer.
+    fn gathered_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// What a request is answered with.
@@ -21,7 +26,10 @@ pub struct Reply {
 
 impl From<Vec<u8>> for Reply {
     fn from(frame: Vec<u8>) -> Self {
-        Self { frame, farewell: None }
+        Self {
+            farewell: frame.is_empty().then(|| "an answer cannot be put into Kafka's protocol".into()),
+            frame,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! Whatever may make the lane say something is not done at once, since the lane would need the connection's mailbox.
 //! It becomes an order, which the server carries out right afterwards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use budget::LogRate;
@@ -12,10 +12,14 @@ use lane::{ClientId, Lane};
 use ledger::Time;
 use records::TopicName;
 use records::catalogue::Question;
+use smol_str::SmolStr;
 use topics::{Address, Attach, Attachment, Request, Role};
 
 use crate::fault::Fault;
 use crate::port::Sockets;
+
+/// Once so many bytes of a holder's requests have been begun in one turn, its others wait for the next.
+const BEGUN_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Debug)]
 pub enum Order {
@@ -38,6 +42,8 @@ pub struct Agenda {
     /// The connections that have something to act on.
     pub stirred: BTreeSet<ClientId>,
     last_id: u64,
+    /// When the present turn began, and the bytes of the requests that each holder has had begun in it.
+    begun: (Time, BTreeMap<SmolStr, usize>),
     pub log_rate: LogRate,
 }
 
@@ -72,6 +78,23 @@ impl<'a> Cx<'a> {
     pub fn fresh_name(&mut self) -> String {
         let lane = self.lane.id();
         format!("{}-{}-{}", lane.broker, lane.lane, self.fresh_id())
+    }
+
+    /// Whether a request of so many bytes may be begun now. If not, the connection is woken for the next turn.
+    ///
+    /// A request that has waited behind another is begun outside its connection's time slice, and so needs this bound.
+    pub fn may_begin(&mut self, holder: &SmolStr, bytes: usize) -> bool {
+        let (now, (since, begun)) = (self.now(), &mut self.agenda.begun);
+        if std::mem::replace(since, now) != now {
+            begun.clear();
+        }
+        let spent = begun.entry(holder.clone()).or_default();
+        if *spent >= BEGUN_BYTES_MAX {
+            self.wake_after(Duration::from_millis(1));
+            return false;
+        }
+        *spent += bytes;
+        true
     }
 
     pub fn wake_after(&mut self, wait: Duration) {

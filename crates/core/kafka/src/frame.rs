@@ -6,6 +6,8 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use lane::Decoded;
 use lane::traffic::Work;
 
+use crate::bounds::{self, Bounded};
+
 /// The largest frame. It is what a lane's buffers are made for.
 const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
 /// The largest that is no produce. Decoding takes up to about fifty times a frame's size, for a moment.
@@ -49,8 +51,8 @@ pub const OFFERED: &[(ApiKey, i16, i16)] = &[
 #[inline]
 pub fn is_request(bytes: &[u8]) -> bool {
     match *bytes {
-        [0, _, high, low, 0, key @ ..=127, 0, version @ ..=31, ..] => {
-            (key > 0 || version <= 8) && (key, high, low) != (0, 0, version + 4)
+        [0, high, middle, low, 0, key @ ..=127, 0, version @ ..=31, ..] => {
+            (key > 0 || version <= 8) && (key, high, middle, low) != (0, 0, 0, version + 4)
         }
         _ => false,
     }
@@ -59,6 +61,9 @@ pub fn is_request(bytes: &[u8]) -> bool {
 /// One request, whose body has not been decoded.
 #[derive(Debug)]
 pub struct Frame {
+    /// All that follows its size.
+    whole: Bytes,
+    /// It is negative if the frame has no header.
     key: i16,
     head: Head,
     client: Bytes,
@@ -81,20 +86,41 @@ impl Frame {
         let (size, key) =
             (u32::from_be_bytes([a, b, c, d]) as usize, i16::from_be_bytes([key_high, key_low]));
         let size_max = if key == ApiKey::Produce as i16 { FRAME_BYTES_MAX - 4 } else { CONTROL_BYTES_MAX };
-        if !(HEADER_BYTES..=size_max).contains(&size) {
+        if !(2..=size_max).contains(&size) {
             return Decoded::Malformed(format!(
                 "a request of {size} bytes has come, and {size_max} is the most"
             ));
         }
-        let Some(frame) = bytes.get(6..4 + size) else { return Decoded::Partial(Some(4 + size)) };
-        let mut body = Bytes::copy_from_slice(frame);
-        let head = Head { version: body.get_i16(), correlation: body.get_i32() };
-        let name_bytes = body.get_i16().max(0) as usize;
-        if name_bytes > body.len() {
-            return Decoded::Malformed("a client's name is longer than its request".into());
-        }
-        let client = body.split_to(name_bytes);
-        Decoded::Frame(Self { key, head, client, body }, 4 + size)
+        let Some(whole) = bytes.get(4..4 + size) else { return Decoded::Partial(Some(4 + size)) };
+        let whole = Bytes::copy_from_slice(whole);
+        // Only its connection knows whether it is to be a bare token.
+        let frame = Self::with_header(&whole).unwrap_or_else(|| Self {
+            whole,
+            key: -1,
+            head: Head { version: 0, correlation: 0 },
+            client: Bytes::new(),
+            body: Bytes::new(),
+        });
+        Decoded::Frame(frame, 4 + size)
+    }
+
+    fn with_header(whole: &Bytes) -> Option<Self> {
+        let mut header = whole.get(..HEADER_BYTES)?;
+        let (key, head) =
+            (header.get_i16(), Head { version: header.get_i16(), correlation: header.get_i32() });
+        let end = Some(HEADER_BYTES + header.get_i16().max(0) as usize).filter(|&end| end <= whole.len())?;
+        Some(Self {
+            whole: whole.clone(),
+            key,
+            head,
+            client: whole.slice(HEADER_BYTES..end),
+            body: whole.slice(end..),
+        })
+    }
+
+    /// All its bytes, for the token that follows version 0 of SaslHandshake.
+    pub(crate) fn bare(&self) -> &[u8] {
+        &self.whole
     }
 
     pub(crate) fn work(&self) -> Work {
@@ -112,6 +138,7 @@ impl Frame {
                 Ok(call)
             }
             Some((call, ..)) => Err(format!("version {version} of {call:?} is not offered")),
+            None if key < 0 => Err("a request has no header".into()),
             None => Err(format!("the call with the key {key} is not offered")),
         }
     }
@@ -121,7 +148,7 @@ impl Frame {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.client.len() + self.body.len()
+        self.whole.len()
     }
 
     /// What its client calls itself, cut to a length that is worth keeping.
@@ -129,9 +156,10 @@ impl Frame {
         String::from_utf8_lossy(&self.client[..self.client.len().min(256)]).into_owned()
     }
 
-    pub(crate) fn decode<T: Decodable>(&self) -> Result<T, String> {
-        T::decode(&mut self.body.clone(), self.head.version)
-            .map_err(|error| format!("a request is malformed: {error}"))
+    /// The request, if it is well formed and within [its bounds](crate::bounds).
+    pub(crate) fn decode<T: Decodable + Bounded>(&self) -> Result<T, String> {
+        let request = T::decode(&mut self.body.clone(), self.head.version);
+        bounds::check(request.map_err(|error| format!("a request is malformed: {error}"))?)
     }
 }
 
@@ -141,16 +169,19 @@ impl Head {
         Self { version, ..self }
     }
 
-    /// The frame of an answer, which must have nothing that its version lacks.
+    /// The frame of an answer. It is empty if the answer cannot be encoded, as with a string of over 32,767 bytes, and the
+    /// [`Reply`](crate::call::Reply) that is made of it then closes the connection.
     pub fn answer<T: Encodable + HeaderVersion>(self, answer: &T) -> Vec<u8> {
-        let size = answer.compute_size(self.version).expect("the answer fits its version");
-        let mut frame = Vec::with_capacity(size + 12);
+        let Ok(size) = answer.compute_size(self.version) else { return Vec::new() };
+        let (mut frame, mut is_whole) = (Vec::with_capacity(size + 12), false);
         message::fields::put_sized(&mut frame, |out| {
             let header = ResponseHeader::default().with_correlation_id(self.correlation);
-            header.encode(out, T::header_version(self.version)).expect("a header fits any version");
-            answer.encode(out, self.version).expect("the answer fits its version");
+            is_whole = header
+                .encode(out, T::header_version(self.version))
+                .and(answer.encode(out, self.version))
+                .is_ok();
         });
-        frame
+        if is_whole { frame } else { Vec::new() }
     }
 }
 
@@ -165,6 +196,14 @@ mod tests {
         }
         assert!(!is_request(&[lane::Mail::MAGIC, [0; 4]].concat()));
         assert!(is_request(&[0, 0, 0, 10, 0, 18, 0, 4]) && is_request(&[0, 1, 0, 0, 0, 0, 0, 7]));
+    }
+
+    #[test]
+    fn a_produce_of_any_size_is_taken_for_a_request() {
+        for size in HEADER_BYTES as u32 + 3..FRAME_BYTES_MAX as u32 {
+            let [a, b, c, d] = size.to_be_bytes();
+            assert!(is_request(&[a, b, c, d, 0, 0, 0, 8]), "{size}");
+        }
     }
 
     #[test]

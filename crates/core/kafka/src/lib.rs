@@ -9,12 +9,14 @@
 //! - `session.rs` is what a connection's calls share: `login.rs`, each `reader.rs` and each `publisher.rs`.
 //! - `mailbox.rs` takes what the lane says, and `context.rs` what is to be said to it.
 //! - `batches/` converts between Kafka's records and entries.
+//! - `bounds.rs` says what one request may ask for.
 //! - `frame.rs`, `brokers.rs`, `names.rs`, `fault.rs` and `port.rs` are plain values.
 
 #![warn(missing_docs)]
 
 mod admin;
 pub mod batches;
+mod bounds;
 mod brokers;
 mod call;
 mod calls;

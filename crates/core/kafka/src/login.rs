@@ -12,6 +12,8 @@ use crate::fault::Fault;
 use crate::names::namespace_of;
 
 pub const MECHANISMS: [&str; 2] = ["PLAIN", "OAUTHBEARER"];
+/// The rights that give a token some business with a topic.
+pub const ANY: &[Right] = &[Right::Produce, Right::Consume, Right::Admin];
 
 pub struct Login {
     client: ClientId,
@@ -24,6 +26,8 @@ pub struct Login {
     is_complete: bool,
     /// The one that it has chosen, and has yet to use.
     mechanism: Option<&'static str>,
+    /// Whether its next frame is that mechanism's message, with no request around it.
+    pub awaits_bare_token: bool,
 }
 
 impl Login {
@@ -35,6 +39,7 @@ impl Login {
             token: None,
             is_complete: false,
             mechanism: None,
+            awaits_bare_token: false,
         }
     }
 
@@ -45,6 +50,14 @@ impl Login {
     /// It is empty in a cluster without tokens.
     pub fn subject(&self) -> &str {
         self.pass.as_ref().map_or("", |pass| &pass.subject)
+    }
+
+    /// Who pays for its requests and their answers. It is no namespace's name.
+    pub fn holder(&self) -> String {
+        match &self.pass {
+            Some(pass) => format!("the subject {}", pass.subject),
+            None => format!("Kafka's clients in {}", self.namespace),
+        }
     }
 
     pub fn token(&self) -> Option<&str> {
@@ -116,6 +129,21 @@ impl Login {
                 return Err(Fault::new(Code::BrokerNotAvailable, TokenError::Replaced.to_string()));
             }
         } else if let Some(pass) = &pass {
+            // What a connection reads is charged to its namespace.
+            if !pass.rights.allow_within(&namespace, ANY) {
+                if keys.is_some_and(|keys| keys.awaits_grants) {
+                    return Err(Fault::new(
+                        Code::BrokerNotAvailable,
+                        "this broker has yet to read the permissions",
+                    ));
+                }
+                let subject = &pass.subject;
+                let reason = format!(
+                    "the token of {subject} has no right in {namespace}; give its namespace as the user name"
+                );
+                cx.sockets.log_forbidden(self.client, subject, &reason);
+                return Err(refuse(reason));
+            }
             let counted = cx.sockets.count_login(self.client, &pass.subject);
             counted.map_err(|reason| Fault::new(Code::BrokerNotAvailable, reason))?;
         }

@@ -28,15 +28,10 @@ pub trait Sockets {
     /// Closes the connection, after trying to send what is queued.
     fn shut(&mut self, client: ClientId);
 
-    /// Makes a request of the admin API at this `host:port`, with a client's token. It must be answered once, with
-    /// [`Input::Administered`](lane::Input::Administered) and the `asker`'s two numbers.
-    fn administer(
-        &mut self,
-        asker: (ClientId, u64),
-        address: &str,
-        token: Option<&str>,
-        request: AdminRequest,
-    );
+    /// Makes a request of the broker's admin API, with no right but those of a client's token. It must be answered once, with
+    /// [`Input::Administered`](lane::Input::Administered) and the `asker`'s two numbers. Returns false, and does nothing, if
+    /// the client's holder has too many requests open.
+    fn administer(&mut self, asker: (ClientId, u64), token: Option<&str>, request: AdminRequest) -> bool;
 
     /// The `host:port` at which a client reaches the lane whose own is `lane`, if that is another, as behind a gateway.
     fn way_to(&self, _client: ClientId, _lane: &str) -> Option<String> {

@@ -149,6 +149,15 @@ impl Session {
         self.readers.values().map(|(reader, _)| reader.chunk_bytes()).max().unwrap_or(0)
     }
 
+    /// Fails unless a batch for this partition is worth opening.
+    pub fn check_producer(&self, partition: &Partition, cx: &mut Cx) -> Result<(), Fault> {
+        if self.login.token().is_none() || self.publisher_ids.contains_key(partition) {
+            return Ok(());
+        }
+        let topic = partition_named(self.login.namespace(), &partition.0, partition.1, cx.lane)?;
+        self.login.require(&topic, &[Right::Produce], cx)
+    }
+
     /// Sends a batch, and returns the ticket under which its outcome will come.
     pub fn produce(&mut self, partition: &Partition, batch: Incoming, cx: &mut Cx) -> Result<u64, Fault> {
         if !self.publisher_ids.contains_key(partition) {

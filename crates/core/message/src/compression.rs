@@ -165,8 +165,10 @@ impl Decompressor {
     }
 }
 
+/// What follows the first of these blocks of Zstandard, unless that is the last.
+///
 /// A block's header has one bit for whether it is the last, two for its kind, and then its size. A run is one byte long.
-fn next_zstd_block(blocks: &[u8]) -> Option<&[u8]> {
+pub fn next_zstd_block(blocks: &[u8]) -> Option<&[u8]> {
     let (&[low, middle, high], rest) = blocks.split_first_chunk()?;
     let header = u32::from_le_bytes([low, middle, high, 0]) as usize;
     let (is_last, is_run) = (header & 1 == 1, header >> 1 & 3 == 1);

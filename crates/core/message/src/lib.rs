@@ -24,7 +24,7 @@ mod unpacking;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
-pub use compression::{LZ4, UNCOMPRESSED_BYTES_MAX};
+pub use compression::{LZ4, UNCOMPRESSED_BYTES_MAX, next_zstd_block};
 pub use device::{DeviceStamp, EXPIRY_SECONDS};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, java_hash, key_hash, key_slot};

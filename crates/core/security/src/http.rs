@@ -89,6 +89,8 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         // What a client with an https:// service URL asks instead of the binary lookups.
         ["lookup", "v2", "topic", _, _, _, _] if only_reads => on_topic(6, USE),
         ["admin", "v2", "persistent" | "non-persistent", _, _, _, "partitions"]
+        // And what Kafka's producers and consumers ask of their topics' settings.
+        | ["admin", "v2", "persistent", _, _, _, "properties" | "retention" | "messageTTL"]
         | ["admin", "v2", "schemas", _, _, _, ..]
             if only_reads =>
         {

@@ -25,6 +25,10 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 /// JSON may spend six bytes on each byte of a schema.
 const LARGE_BODY_BYTES_MAX: usize = 2 << 20;
 
+/// How many values a body may have. Each takes about 100 bytes once it is read, and an object as much as eight do.
+const VALUES_MAX: usize = 100_000;
+const OBJECT_WEIGHT: usize = 8;
+
 /// The query of a handler that takes none.
 #[derive(Deserialize)]
 pub struct NoQuery {}
@@ -167,7 +171,29 @@ impl FromRequest<Arc<dyn Broker>> for Given {
 
 fn json_in(body: &[u8]) -> Result<Option<Value>, Failure> {
     let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    check_values(json)?;
     (!json.is_empty()).then(|| serde_json::from_slice(json)).transpose().map_err(Failure::malformed)
+}
+
+/// Counts the values of a text before their tree is built, which can take over a hundred times its size.
+pub fn check_values(json: &[u8]) -> Result<(), Failure> {
+    let (mut bytes, mut values, mut is_in_string) = (json.iter(), 0, false);
+    while let Some(byte) = bytes.next() {
+        match (is_in_string, byte) {
+            (_, b'"') => is_in_string = !is_in_string,
+            (true, b'\\') => drop(bytes.next()),
+            (false, b'{') => values += OBJECT_WEIGHT,
+            (false, b'[' | b',') => values += 1,
+            _ => {}
+        }
+    }
+    if values > VALUES_MAX {
+        let reason = format!(
+            "a body may have {VALUES_MAX} values at most, where an object counts as {OBJECT_WEIGHT}; send less at a time"
+        );
+        return Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, reason));
+    }
+    Ok(())
 }
 
 async fn read_body(body: axum::body::Body, bytes_max: usize, patience: Duration) -> Result<Bytes, Failure> {
@@ -192,5 +218,21 @@ impl<'de, N: DeserializeOwned> Deserialize<'de> for Lenient<N> {
             other => serde_json::from_value(other),
         };
         number.map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_of_too_many_values_is_refused_whatever_its_strings_hold() {
+        let status = |body: String| json_in(body.as_bytes()).err().map(|failure| failure.status);
+        let nested = format!("[{}0]", r#"{"\\":{"":0}},"#.repeat(10_000));
+        assert_eq!(status(json!({ "payload": nested.repeat(10) }).to_string()), None);
+        assert_eq!(status(nested), Some(StatusCode::PAYLOAD_TOO_LARGE));
+        let properties = Value::from_iter((0..64).map(|name| (name.to_string(), "")));
+        let message = json!({ "payload": "", "key": "", "sequenceId": 1, "properties": properties });
+        assert_eq!(status(json!({ "messages": vec![message; 1000] }).to_string()), None);
     }
 }

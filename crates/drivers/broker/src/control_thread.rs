@@ -22,6 +22,7 @@ use web_console::Console;
 
 use crate::archive::BucketThread;
 use crate::clock_check::ClockCheck;
+use crate::errands::Errands;
 use crate::event_loop::EventLoop;
 use crate::greeter::Port;
 use crate::handle::{Batch, LaneHandle};
@@ -63,9 +64,11 @@ async fn serve(config: &Config) -> Result<(), Error> {
     admin_thread.spawn(admin_api::attend(desk.clone()));
     let relays = Relays::new(admin_thread.clone(), desk.clone());
     let admin = admin_api::router(desk.clone()).merge(console.topics_router(desk.clone()));
-    let admin = threads::serve_on(admin_thread, admin);
-    let mut routes =
-        overview.router().merge(backup::refuse_changes_while_sealed(admin, overview.backup.clone()));
+    let admin = threads::serve_on(admin_thread.clone(), admin);
+    let admin = backup::refuse_changes_while_sealed(admin, overview.backup.clone());
+    let patience = 2 * admin_api::Broker::patience(&*desk);
+    let errands = Errands::new(admin_thread, transport::Inside::new(admin.clone()), patience);
+    let mut routes = overview.router().merge(admin);
     routes = routes.merge(desk.gateways.router(overview.clone(), config));
     let backup_thread = config.bucket.as_ref().map(|_| threads::spawn("backup")).transpose()?;
     if let Some(thread) = &backup_thread {
@@ -77,7 +80,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, catalogue, membership) = tokio::select! {
-        started = start(config, http_port, &overview, &desk, &relays, (console, backup_thread), failures) => started?,
+        started = start(config, http_port, &overview, &desk, (&relays, &errands), (console, backup_thread), failures) => started?,
         () = signals.next() => return Ok(()),
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
@@ -124,7 +127,7 @@ async fn start(
     http_port: u16,
     overview: &Arc<Overview>,
     desk: &Arc<Desk>,
-    relays: &Relays,
+    (relays, errands): (&Relays, &Errands),
     (console, backup_thread): (Arc<Console>, Option<tokio::runtime::Handle>),
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
@@ -222,6 +225,7 @@ async fn start(
             membership: membership.clone(),
             catalogue: catalogue.clone(),
             relays: relays.clone(),
+            errands: errands.clone(),
             polls: polls.clone(),
             clock_check: clock_check.clone(),
             gateways: desk.gateways.clone(),

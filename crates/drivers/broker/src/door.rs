@@ -15,7 +15,7 @@ use pulsar::{Authorisation, Door, Origin, TurnedAway, Way};
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use records::Change;
 use transport::proxy::{self, Proxies};
-use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Waker};
+use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Speaker, Waker};
 
 use crate::Error;
 use crate::handle::{INBOX_BATCHES, LaneHandle, REPORT_INTERVAL};
@@ -196,7 +196,8 @@ impl DoorLoop {
             }
             Ok(Way::Relay(lane, charge)) => {
                 self.network.trust(id);
-                let (onward, relay) = (self.network.connect(&lane, ()), Arc::new((lane, charge)));
+                let onward = self.network.connect_for(Speaker::Client, &lane, ());
+                let relay = Arc::new((lane, charge));
                 self.ends.insert(id, End { partner: onward, relay: Arc::clone(&relay) });
                 self.ends.insert(onward, End { partner: id, relay });
                 send(&mut self.network, id, onward, &bytes);

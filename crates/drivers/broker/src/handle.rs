@@ -1,10 +1,11 @@
 //! How the control thread reaches a lane, and learns how it is doing, without ever waiting for its loop.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use budget::{Account, Budget, Charge};
 use lane::beat::{Cuts, Step};
 use lane::{Input, LaneStats, Timeline};
 use metadata::catalogue::Room;
@@ -16,7 +17,8 @@ use transport::own_core::Binding;
 use transport::{Socket, Waker};
 use web_console::Timelines;
 
-/// A lane that lets this much pile up is beyond recovery, and the process ends.
+/// A lane that lets this much pile up is beyond recovery, and the process ends. The answers to its clients' questions do not
+/// count, since clients decide how many there are. Each question is charged until its answer has been handled.
 pub const INBOX_BATCHES: usize = 1 << 16;
 
 const ASKERS_MAX: usize = 4096;
@@ -59,13 +61,19 @@ pub struct SocketStats {
 }
 
 /// Inputs for a lane, and the room that they take up until it has handled them.
-pub type Batch = (Vec<Input>, Room);
+pub struct Batch {
+    pub inputs: Vec<Input>,
+    _room: Room,
+    _place: Option<Charge>,
+}
 
 #[derive(Clone)]
 pub struct LaneHandle(Arc<Shared>);
 
 struct Shared {
-    inbox: SyncSender<Batch>,
+    inbox: Sender<Batch>,
+    /// The batches there that count towards [`INBOX_BATCHES`].
+    places: Account,
     /// What the broker's other lanes have written.
     mailbox: Mutex<Vec<lane::Mail>>,
     /// The devices that they have moved here. The limit on connections bounds them.
@@ -81,11 +89,12 @@ struct Shared {
 
 impl LaneHandle {
     pub fn new(waker: Arc<Waker>, timelines: Timelines) -> (Self, Receiver<Batch>) {
-        let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
+        let (inbox, receiver) = mpsc::channel();
         let report = Mutex::new((Instant::now(), Report::default()));
         (
             Self(Arc::new(Shared {
                 inbox,
+                places: Budget::<()>::new(INBOX_BATCHES).account(&()),
                 waker,
                 report,
                 askers: Mutex::default(),
@@ -100,15 +109,19 @@ impl LaneHandle {
     }
 
     pub fn send(&self, inputs: Vec<Input>) {
-        self.send_batch((inputs, Room::default()));
+        assert!(self.0.places.held() < INBOX_BATCHES, "a lane has stopped taking input");
+        self.post(Batch { inputs, _room: Room::default(), _place: Some(self.0.places.charge(1)) });
     }
 
-    pub fn send_batch(&self, batch: Batch) {
-        match self.0.inbox.try_send(batch) {
-            Ok(()) => self.0.waker.wake().expect("a waker stays usable"),
-            Err(TrySendError::Full(_)) => panic!("a lane has stopped taking input"),
-            // The lane has ended, and has told the control thread why.
-            Err(TrySendError::Disconnected(_)) => {}
+    /// Sends the answer to something that the lane has asked for a client.
+    pub fn send_answer(&self, answer: Input, room: Room) {
+        self.post(Batch { inputs: vec![answer], _room: room, _place: None });
+    }
+
+    fn post(&self, batch: Batch) {
+        // Otherwise the lane has ended, and has told the control thread why.
+        if self.0.inbox.send(batch).is_ok() {
+            self.0.waker.wake().expect("a waker stays usable");
         }
     }
 
@@ -201,5 +214,23 @@ impl LaneHandle {
     /// The time since its last report.
     pub fn still_for(&self) -> Duration {
         self.0.report.lock().expect("a panic ends the process").0.elapsed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::meta::MetaId;
+
+    use super::*;
+
+    #[test]
+    fn no_number_of_answers_fills_an_inbox() {
+        let network = transport::Network::<()>::new().unwrap();
+        let (lane, inbox) = LaneHandle::new(network.waker(), Timelines::default());
+        for id in 0..2 * INBOX_BATCHES as u64 {
+            lane.send_answer(Input::Catalogue(MetaId(id), None), Room::default());
+        }
+        lane.send(Vec::new());
+        assert_eq!(inbox.try_iter().count(), 2 * INBOX_BATCHES + 1);
     }
 }

@@ -13,6 +13,7 @@ mod clock_check;
 mod config;
 mod control_thread;
 mod door;
+mod errands;
 mod error;
 mod event_loop;
 mod gateways;

@@ -31,9 +31,11 @@ impl InboundLinks {
     }
 }
 
-/// Whether a caller whose bytes are no client's frame is another lane.
+/// Whether a caller is another lane, by the `bytes` that its reader is offered. A connection that has carried anything
+/// else is a client's for good, whoever has opened it.
 pub fn is_neighbour<T>(network: &Network<T>, id: ConnectionId, bytes: &[u8]) -> bool {
     bytes.starts_with(&Mail::MAGIC)
+        && network.is_at_first_byte(id)
         && (transport::credentials::installed().is_none() || network.peer_is_node(id))
 }
 

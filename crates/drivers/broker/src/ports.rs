@@ -23,6 +23,7 @@ use transport::{Clock, ConnectionId, Network, OutputChange, SHARED_BYTES_MIN};
 
 use crate::archive::BucketThread;
 use crate::clock_check::ClockCheck;
+use crate::errands::{Asker, Errands};
 use crate::gateways::Gateways;
 use crate::handle::{LaneHandle, SocketStats};
 use crate::relays::Relays;
@@ -47,6 +48,8 @@ pub struct Metadata {
     pub catalogue: Service,
     /// For the questions that only another broker can answer.
     pub relays: Relays,
+    /// For what Kafka's admins ask.
+    pub errands: Errands,
     /// For the limits, while the store does not answer.
     pub polls: Arc<SeatPolls>,
     pub clock_check: Arc<ClockCheck>,
@@ -327,12 +330,14 @@ impl kafka::Sockets for Ports<'_> {
 
     fn administer(
         &mut self,
-        asker: (ClientId, u64),
-        address: &str,
+        (client, number): (ClientId, u64),
         token: Option<&str>,
         request: kafka::AdminRequest,
-    ) {
-        self.wiring.metadata.relays.administer(asker, address, token, request, self.wiring.lane.clone());
+    ) -> bool {
+        let Some(holder) = self.wiring.traffic.holder_of(client) else { return false };
+        let asker =
+            Asker { client, number, holder, token, address: self.network.caller(ConnectionId(client.0)) };
+        self.wiring.metadata.errands.send(&asker, request, self.wiring.lane.clone())
     }
 
     fn way_to(&self, client: ClientId, lane: &str) -> Option<String> {
@@ -405,8 +410,9 @@ impl Peers for Ports<'_> {
 
     fn catalogue(&mut self, id: MetaId, question: Question) {
         let lane = self.wiring.lane.clone();
-        self.wiring.metadata.catalogue.ask(question, move |answer, room| {
-            lane.send_batch((vec![lane::Input::Catalogue(id, answer)], room))
-        });
+        self.wiring
+            .metadata
+            .catalogue
+            .ask(question, move |answer, room| lane.send_answer(lane::Input::Catalogue(id, answer), room));
     }
 }

@@ -31,7 +31,7 @@ pub async fn stream(address: &str) -> io::Result<Box<dyn Stream>> {
 async fn secure(stream: TcpStream, address: &str) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     let Some(credentials) = credentials::installed() else { return Ok(Box::new(stream)) };
-    let (config, name) = credentials.client(address)?;
+    let (config, name) = credentials.client(address, credentials::Speaker::Own)?;
     Ok(Box::new(TlsConnector::from(config).connect(name, stream).await?))
 }
 
@@ -88,7 +88,7 @@ pub fn likely_cause_in_tls(error: &io::Error) -> Option<&'static str> {
     }
 }
 
-fn other(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+pub(crate) fn other(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
     Error::Other(error.into())
 }
 

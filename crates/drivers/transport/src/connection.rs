@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Instant;
 
-use budget::Charge;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -13,7 +12,9 @@ use security::Examined;
 
 use crate::ConnectionId;
 use crate::buffers::Output;
+use crate::credentials::Speaker;
 use crate::hello::Hello;
+use crate::strangers::Place;
 use crate::stream::{Posted, Stream};
 use crate::tls::Tls;
 use crate::websocket_frames::Frames;
@@ -28,7 +29,7 @@ pub struct Socket {
     /// Present if it is a WebSocket. They lie inside `tls`.
     pub(crate) frames: Option<Box<Frames>>,
     /// Its place among the callers that have yet to authenticate, until it is adopted.
-    pub(crate) place: Option<Charge>,
+    pub(crate) place: Option<Place>,
     /// What another thread has read from it and left, until it is adopted.
     pub(crate) unread: Vec<u8>,
     /// Whether that thread was in the middle of reading it, so that there may be decrypted bytes besides.
@@ -265,6 +266,7 @@ pub(crate) struct Connection<T> {
 pub(crate) struct Dialling {
     /// `host:port`, which the peer's certificate must match.
     pub name: String,
+    pub speaker: Speaker,
     /// The addresses to try if this one fails.
     pub fallbacks: Vec<SocketAddr>,
 }
@@ -276,6 +278,8 @@ pub(crate) struct Reading {
     /// The end of the stream has arrived, so a short read does not show that nothing is left.
     pub ended: bool,
     pub paused: bool,
+    /// A reader has consumed some of its bytes.
+    pub has_begun: bool,
     /// `unread` may hold whole frames, which must be offered before more is read.
     pub interrupted: bool,
     /// `unread` is the start of a large frame, and its capacity is that frame's length.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use mio::net::TcpStream;
 
 use crate::connection::{Connection, Dialling};
+use crate::credentials::Speaker;
 use crate::tls::Tls;
 use crate::{ConnectionId, Network, Socket};
 
@@ -13,9 +14,14 @@ impl<T> Network<T> {
     /// Starts connecting to `host:port`. Writes may follow at once, and wait until the connection is up.
     /// Failure comes as [`Event::Closed`](crate::Event::Closed); a timeout is up to the caller.
     pub fn connect(&mut self, address: &str, state: T) -> ConnectionId {
+        self.connect_for(Speaker::Own, address, state)
+    }
+
+    /// The same, for any `speaker`.
+    pub fn connect_for(&mut self, speaker: Speaker, address: &str, state: T) -> ConnectionId {
         let mut connection = Connection::new(state);
         connection.output.blocked = true;
-        connection.dialling = Some(Dialling { name: address.to_owned(), fallbacks: Vec::new() });
+        connection.dialling = Some(Dialling { name: address.to_owned(), speaker, fallbacks: Vec::new() });
         let id = self.connections.insert(connection);
         if let Ok(address) = address.parse() {
             self.dial(id, vec![address], ErrorKind::AddrNotAvailable.into());
@@ -49,7 +55,8 @@ impl<T> Network<T> {
         };
         while !addresses.is_empty() {
             let stream = TcpStream::connect(addresses.remove(0));
-            let socket = stream.and_then(|stream| Ok(Socket::new(stream, Tls::call(&dialling.name)?)));
+            let socket = stream
+                .and_then(|stream| Ok(Socket::new(stream, Tls::call(&dialling.name, dialling.speaker)?)));
             match socket.and_then(|mut socket| socket.register(self.poll.registry(), id).map(|()| socket)) {
                 Ok(socket) => {
                     *slot = Some(socket);

@@ -12,6 +12,8 @@ use crate::Descriptors;
 
 /// How many callers a port lets try to authenticate at a time. One address gets 512 of the places.
 const HANDSHAKES_MAX: usize = 684;
+/// Five addresses can take all of those. So this many further addresses get one place each.
+const FIRST_PLACES: usize = 340;
 
 static WAITING: LazyLock<Mutex<Budget<IpAddr>>> =
     LazyLock::new(|| Mutex::new(Budget::new(Descriptors::of_process().waiting_callers)));
@@ -21,7 +23,7 @@ pub(crate) struct Entrance<T>(Lobby<IpAddr, (T, Charge)>);
 
 impl<T> Entrance<T> {
     pub fn new() -> Self {
-        Self(Lobby::new(HANDSHAKES_MAX))
+        Self(Lobby::new(HANDSHAKES_MAX, FIRST_PLACES))
     }
 
     /// Whether anybody waits.

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, SyncSender};
 use mio::Waker;
 use security::Examined;
 
-use crate::{ConnectionId, Descriptors, Event, Network, Socket};
+use crate::{ConnectionId, Descriptors, Event, Network, Socket, credentials};
 
 /// More sockets than this wait for the next turn, so that a crowd of them holds up nobody's messages.
 const ADOPTIONS_PER_TURN: usize = 48;
@@ -30,8 +30,15 @@ impl<T> Network<T> {
 
     /// Moves a connection that has nothing queued. Its new reader is offered `unread` first. If too many wait for
     /// that thread, the connection is closed.
+    ///
+    /// A stranger stays one, with the same place and deadline, unless it has shown a good token or a node's certificate.
     pub fn hand_over(&mut self, id: ConnectionId, unread: Vec<u8>, token: Option<Examined>, to: &Handover) {
+        let is_known = credentials::installed().is_none()
+            || self.peer_is_node(id)
+            || token.as_ref().is_some_and(|token| token.subject().is_ok());
+        let place = self.take_place(id).filter(|_| !is_known);
         let Some(mut socket) = self.release(id) else { return };
+        socket.place = place;
         socket.unread = unread;
         socket.examined = token.map(Box::new);
         if to.sockets.try_send(socket).is_ok() {

@@ -107,7 +107,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for TakingTurns<R> {
 }
 
 /// A status, and the reason for it.
-type Refusal = (StatusCode, String);
+pub(crate) type Refusal = (StatusCode, String);
 
 /// Holds a stranger's `place` until the first request with good credentials, or closes the connection.
 async fn attend(stream: TcpStream, place: Place) {
@@ -116,6 +116,8 @@ async fn attend(stream: TcpStream, place: Place) {
     let authenticated = Notify::new();
     let converse = async {
         let peer = stream.peer_addr().ok();
+        // Otherwise the first answer waits for the caller's delayed acknowledgement of the handshake.
+        stream.set_nodelay(true).ok();
         let (reader, writer) = stream.into_split();
         let stream = tokio::io::join(TakingTurns { reader, bytes: 0 }, writer);
         let handshake = async {
@@ -129,30 +131,24 @@ async fn attend(stream: TcpStream, place: Place) {
         let is_node = !chain.is_empty();
         let router = TowerToHyperService::new(port.router.clone());
         let answer = async |mut request: Request<Incoming>| -> io::Result<Response> {
-            let need = security::need_of(request.method() == Method::GET, request.uri().path());
             if let Some(peer) = peer {
                 request.extensions_mut().insert(ConnectInfo(peer));
             }
             if is_node {
                 port.credentials.check_unrevoked(&chain)?;
                 request.extensions_mut().insert(Requester::Node);
-            } else if need != Need::Nothing {
-                let admitted = authorize(&request, &need, port.credentials, peer).and_then(|pass| {
-                    if counted.get().is_none() {
-                        counted.set(port.count_client(&pass.subject)?).ok();
-                    }
-                    Ok(pass)
-                });
-                match admitted {
-                    Ok(Pass { subject, rights, .. }) => {
-                        request.extensions_mut().insert(rights);
-                        request.extensions_mut().insert(Requester::Subject(subject))
-                    }
-                    Err(refusal) => return Ok(refuse(refusal)),
-                };
-            }
-            if is_node || need != Need::Nothing {
                 authenticated.notify_one();
+            } else {
+                let admitted = authorize(&mut request, port.credentials, peer).and_then(|subject| {
+                    if let Some(subject) = subject.filter(|_| counted.get().is_none()) {
+                        counted.set(port.count_client(&subject)?).ok();
+                        authenticated.notify_one();
+                    }
+                    Ok(())
+                });
+                if let Err(refusal) = admitted {
+                    return Ok(refuse(refusal));
+                }
             }
             router.call(request).await.map_err(|never| match never {})
         };
@@ -172,16 +168,24 @@ async fn attend(stream: TcpStream, place: Place) {
     }
 }
 
-fn authorize(
-    request: &Request<Incoming>,
-    need: &Need,
+/// Judges a request by its token, and notes in it whose that is and what it allows. Returns the subject, unless it needs none.
+pub(crate) fn authorize<B>(
+    request: &mut Request<B>,
     credentials: &Credentials,
     peer: Option<SocketAddr>,
-) -> Result<Pass, Refusal> {
+) -> Result<Option<String>, Refusal> {
+    let need = security::need_of(request.method() == Method::GET, request.uri().path());
+    if need == Need::Nothing {
+        return Ok(None);
+    }
     let token = token_of(request.headers(), request.method()).unwrap_or_default();
     let keys = credentials.token_keys();
     match keys.verify(&token, Clock::start().now().wall) {
-        Ok(pass) if need.is_met_by(&pass.rights) => Ok(pass),
+        Ok(Pass { subject, rights, .. }) if need.is_met_by(&rights) => {
+            request.extensions_mut().insert(rights);
+            request.extensions_mut().insert(Requester::Subject(subject.clone()));
+            Ok(Some(subject))
+        }
         Ok(_) if keys.awaits_grants => Err((
             StatusCode::SERVICE_UNAVAILABLE,
             "this broker has yet to read the permissions from etcd".into(),
@@ -206,7 +210,7 @@ fn authorize(
     }
 }
 
-fn refuse((status, reason): Refusal) -> Response {
+pub(crate) fn refuse((status, reason): Refusal) -> Response {
     // The challenge makes a browser ask for the token, as a password.
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Ledgerline\"")];
     let body = axum::Json(std::collections::BTreeMap::from([("reason", reason)]));

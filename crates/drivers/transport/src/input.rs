@@ -164,21 +164,28 @@ impl<T> Network<T> {
                 let room = unread.len()..SCRATCH_BYTES.min(unread.len() + limit);
                 let end = unread.len() + connection.receive(&mut scratch[room])?;
                 let consumed = reader(self, &scratch[..end]);
-                self.keep(id, scratch[consumed..end].to_vec());
+                self.keep(id, consumed, scratch[consumed..end].to_vec());
                 return Ok(());
             }
             let count = connection.receive(&mut scratch[..limit])?;
             unread.extend_from_slice(&scratch[..count]);
         }
         let consumed = reader(self, &unread);
-        self.keep(id, if consumed == 0 { unread } else { unread[consumed..].to_vec() });
+        self.keep(id, consumed, if consumed == 0 { unread } else { unread[consumed..].to_vec() });
         Ok(())
     }
 
-    fn keep(&mut self, id: ConnectionId, unread: Vec<u8>) {
-        if let Some(connection) = self.connections.get_mut(id).filter(|it| !it.reading.awaits_frame) {
+    fn keep(&mut self, id: ConnectionId, consumed: usize, unread: Vec<u8>) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        connection.reading.has_begun |= consumed > 0;
+        if !connection.reading.awaits_frame {
             connection.unread = unread;
         }
+    }
+
+    /// Whether what a connection's reader is offered begins with the first byte that the peer has sent.
+    pub fn is_at_first_byte(&self, id: ConnectionId) -> bool {
+        self.connections.get(id).is_some_and(|connection| !connection.reading.has_begun)
     }
 
     /// Only a read finds this connection closed, so all that its peer sent before a reset is read. Output is then discarded.

@@ -20,7 +20,7 @@ use crate::hello::Hello;
 use crate::listener::Listener;
 use crate::proxy::Proxies;
 use crate::resolver::Resolver;
-use crate::strangers::{STRANGER_BYTES_MAX, Strangers};
+use crate::strangers::{Place, STRANGER_BYTES_MAX, Strangers};
 use crate::table::Table;
 use crate::{Callers, ConnectionId, OutputChange, Socket, credentials};
 
@@ -86,8 +86,10 @@ pub struct Network<T = ()> {
 impl<T> Network<T> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         Ok(Self {
-            waker: Arc::new(Waker::new(poll.registry(), WAKER)?),
+            strangers: Strangers::new(Arc::clone(&waker)),
+            waker,
             poll,
             connections: Table::new(),
             events: VecDeque::new(),
@@ -102,7 +104,6 @@ impl<T> Network<T> {
             courier: None,
             is_hard_pressed: false,
             resolver: Resolver::new(),
-            strangers: Strangers::new(),
             handed_over: None,
             distrusts_all: false,
             proxies: Proxies::default(),
@@ -143,6 +144,7 @@ impl<T> Network<T> {
                 connection.stranger = socket.place.take().map(|place| self.strangers.arrive(id, place));
                 connection.unread = mem::take(&mut socket.unread);
                 let is_uprooted = mem::take(&mut socket.is_uprooted);
+                connection.reading.has_begun = is_uprooted;
                 connection.socket = Some(socket);
                 if is_uprooted || !connection.unread.is_empty() {
                     connection.reading.interrupted = !connection.unread.is_empty();
@@ -192,7 +194,7 @@ impl<T> Network<T> {
     }
 
     pub(crate) fn remove(&mut self, id: ConnectionId) -> Option<Connection<T>> {
-        self.connections.remove(id).inspect(|connection| self.strangers.leave(connection.stranger))
+        self.connections.remove(id).inspect(|connection| drop(self.strangers.leave(connection.stranger)))
     }
 
     pub(crate) fn fail(&mut self, id: ConnectionId, error: io::Error) {
@@ -388,7 +390,7 @@ impl<T> Network<T> {
     }
 
     fn accept(&mut self) {
-        if mem::take(&mut self.strangers.has_free_place) {
+        if self.strangers.has_waiting() {
             self.admit_strangers();
         }
         for index in 0..self.listeners.len() {
@@ -402,7 +404,7 @@ impl<T> Network<T> {
         for _ in 0..if self.distrusts_all { GREETER_ACCEPTS_PER_TURN } else { ACCEPTS_PER_TURN } {
             let Some((stream, peer)) = self.listeners[listener].accept() else { break };
             if self.distrusts_all || credentials::installed().is_some() {
-                self.strangers.entrance.arrive(peer, stream);
+                self.strangers.queue(peer, stream);
                 self.admit_strangers();
             } else {
                 self.events.push_back(Event::Incoming(Socket::of_caller(stream)));
@@ -411,7 +413,7 @@ impl<T> Network<T> {
     }
 
     fn admit_strangers(&mut self) {
-        while let Some((stream, place)) = self.strangers.entrance.admit() {
+        while let Some((stream, place)) = self.strangers.admit() {
             let mut socket = Socket::of_caller(stream);
             let is_proxy =
                 !self.proxies.is_empty() && socket.peer().is_ok_and(|peer| self.proxies.include(peer.ip()));
@@ -423,7 +425,12 @@ impl<T> Network<T> {
 
     /// The caller has authenticated. One with a node's certificate is trusted without this call.
     pub fn trust(&mut self, id: ConnectionId) {
-        self.strangers.leave(self.connections.get_mut(id).and_then(|connection| connection.stranger.take()));
+        self.take_place(id);
+    }
+
+    /// Stops bounding a stranger here, and returns its place.
+    pub(crate) fn take_place(&mut self, id: ConnectionId) -> Option<Place> {
+        self.strangers.leave(self.connections.get_mut(id)?.stranger.take())
     }
 
     fn expel_overdue_strangers(&mut self) {

@@ -1,10 +1,15 @@
 //! A *stranger* is a caller that has not authenticated. Strangers are bounded in number, memory and time.
-//! The [`Entrance`] bounds their number.
+//! The [`Entrance`] bounds their number. A stranger keeps its [`Place`] on whichever thread it comes to, or a caller could
+//! escape all three bounds by a first request that is no login.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::time::{Duration, Instant};
 
 use budget::Charge;
+use mio::Waker;
 use mio::net::TcpStream;
 
 use crate::ConnectionId;
@@ -15,49 +20,83 @@ pub const STRANGER_BYTES_MAX: usize = 32 << 10;
 pub const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
-struct Stranger {
-    id: ConnectionId,
+/// Tells a port's thread that a place has become free, if callers wait for one.
+#[derive(Debug)]
+struct Bell {
+    is_awaited: AtomicBool,
+    waker: Arc<Waker>,
+}
+
+/// A stranger's place, which goes to a waiting caller when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Place {
+    charge: Charge,
     since: Instant,
-    _place: Charge,
+    bell: Arc<Bell>,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.charge.set(0);
+        // With the fence in `admit`, either that sees the free place, or this sees that one is awaited.
+        fence(Ordering::SeqCst);
+        if self.bell.is_awaited.swap(false, Ordering::Release) {
+            self.bell.waker.wake().expect("a waker stays usable");
+        }
+    }
 }
 
 pub(crate) struct Strangers {
-    pub entrance: Entrance<TcpStream>,
-    /// By order of arrival.
-    inside: BTreeMap<u64, Stranger>,
+    entrance: Entrance<TcpStream>,
+    /// By order of arrival on this thread.
+    inside: BTreeMap<u64, (ConnectionId, Place)>,
     arrivals: u64,
     review_at: Instant,
-    /// A place has become free since the entrance was last asked.
-    pub has_free_place: bool,
+    bell: Arc<Bell>,
 }
 
 impl Strangers {
-    pub fn new() -> Self {
+    pub fn new(waker: Arc<Waker>) -> Self {
         Self {
             entrance: Entrance::new(),
             inside: BTreeMap::new(),
             arrivals: 0,
             review_at: Instant::now(),
-            has_free_place: false,
+            bell: Arc::new(Bell { is_awaited: AtomicBool::new(false), waker }),
         }
+    }
+
+    /// Has a caller wait for a place. Call [`Self::admit`] next.
+    pub fn queue(&mut self, peer: SocketAddr, stream: TcpStream) {
+        self.entrance.arrive(peer, stream);
+    }
+
+    /// Whether callers wait, and a place has become free since [`Self::admit`] last found none.
+    pub fn has_waiting(&self) -> bool {
+        self.entrance.is_crowded() && !self.bell.is_awaited.load(Ordering::Acquire)
+    }
+
+    /// The next caller that may begin, and its place.
+    pub fn admit(&mut self) -> Option<(TcpStream, Place)> {
+        self.bell.is_awaited.store(self.entrance.is_crowded(), Ordering::Relaxed);
+        fence(Ordering::SeqCst);
+        let (stream, charge) = self.entrance.admit()?;
+        Some((stream, Place { charge, since: Instant::now(), bell: Arc::clone(&self.bell) }))
     }
 
     /// Returns its number in the order of arrival.
-    pub fn arrive(&mut self, id: ConnectionId, place: Charge) -> u64 {
+    pub fn arrive(&mut self, id: ConnectionId, place: Place) -> u64 {
         self.arrivals += 1;
-        self.inside.insert(self.arrivals, Stranger { id, since: Instant::now(), _place: place });
+        self.inside.insert(self.arrivals, (id, place));
         self.arrivals
     }
 
-    pub fn leave(&mut self, number: Option<u64>) {
-        self.has_free_place |= number.and_then(|number| self.inside.remove(&number)).is_some();
+    pub fn leave(&mut self, number: Option<u64>) -> Option<Place> {
+        self.inside.remove(&number?).map(|(_, place)| place)
     }
 
-    /// When a caller may next have to be admitted or closed.
+    /// When a stranger may next have to be closed.
     pub fn deadline(&self) -> Option<Instant> {
-        if self.has_free_place && self.entrance.is_crowded() {
-            return Some(Instant::now());
-        }
         (!self.inside.is_empty()).then_some(self.review_at)
     }
 
@@ -67,7 +106,7 @@ impl Strangers {
         }
         let now = Instant::now();
         self.review_at = now + REVIEW_INTERVAL;
-        let is_overdue = |stranger: &&Stranger| now - stranger.since >= STRANGER_PATIENCE;
-        self.inside.values().take_while(is_overdue).map(|stranger| stranger.id).collect()
+        let overdue = self.inside.values().filter(|(_, place)| now - place.since >= STRANGER_PATIENCE);
+        overdue.map(|&(id, _)| id).collect()
     }
 }

@@ -39,9 +39,9 @@ impl Tls {
     }
 
     /// `None` in a process without credentials.
-    pub fn call(address: &str) -> io::Result<Option<Box<Self>>> {
+    pub fn call(address: &str, speaker: credentials::Speaker) -> io::Result<Option<Box<Self>>> {
         let Some(credentials) = credentials::installed() else { return Ok(None) };
-        let (config, name) = credentials.client(address)?;
+        let (config, name) = credentials.client(address, speaker)?;
         let connection = ClientConnection::new(config, name).map_err(io::Error::other)?;
         Ok(Some(Self::new(connection)))
     }

@@ -269,7 +269,7 @@ impl kafka::Sockets for Port<'_> {
         mqtt::Devices::hang_up(self, client);
     }
 
-    fn administer(&mut self, _: (ClientId, u64), _: &str, _: Option<&str>, _: kafka::AdminRequest) {
+    fn administer(&mut self, _: (ClientId, u64), _: Option<&str>, _: kafka::AdminRequest) -> bool {
         unreachable!("no simulated client of Kafka's is an admin")
     }
 }

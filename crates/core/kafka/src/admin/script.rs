@@ -1,6 +1,6 @@
-//! Running requests to the admin API, one after the other.
+//! Running requests to the admin API: those about one topic in their order, and a few topics at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use kafka_protocol::ResponseError as Code;
 use records::TopicName;
@@ -15,6 +15,12 @@ use crate::login::Login;
 use crate::names::whole_topic;
 use crate::port::AdminRequest;
 use crate::session::Session;
+
+/// For how many topics one call has requests under way.
+const AT_ONCE: usize = 8;
+/// What one call may gather from the API's answers, and what a field of one takes beyond its text.
+const GATHERED_BYTES_MAX: usize = 64 << 20;
+const FIELD_BYTES: usize = 192;
 
 type Sequel<T> = Box<dyn FnOnce(Result<Value, Fault>) -> Script<T> + Send>;
 
@@ -77,11 +83,22 @@ pub fn partitions_of(topic: &TopicName) -> Script<u64> {
 
 /// A call that runs a script for each of its items, which are called `K`.
 pub struct Scripts<K, T, F> {
-    left: VecDeque<(K, Script<T>)>,
-    /// The one whose request is under way, with the number of that.
-    running: Option<(K, u64, Sequel<T>)>,
-    done: Vec<(K, Result<T, Fault>)>,
+    /// Each with its place among the items.
+    left: VecDeque<(usize, K, Script<T>)>,
+    /// Those whose request is under way, by the number of that.
+    running: BTreeMap<u64, Running<K, T>>,
+    done: BTreeMap<usize, (K, Result<T, Fault>)>,
+    /// About what the API's answers take, of which the outcomes are made.
+    gathered_bytes: usize,
     answer: F,
+}
+
+struct Running<K, T> {
+    place: usize,
+    key: K,
+    /// The start of its request's path, which names the topic.
+    topic: String,
+    sequel: Sequel<T>,
 }
 
 impl<K: Send + 'static, T: Send + 'static, F> Scripts<K, T, F>
@@ -89,31 +106,58 @@ where
     F: Fn(Vec<(K, Result<T, Fault>)>) -> Vec<u8> + Send + 'static,
 {
     pub fn boxed(scripts: impl Iterator<Item = (K, Script<T>)>, answer: F) -> Box<dyn Call> {
-        Box::new(Self { left: scripts.collect(), running: None, done: Vec::new(), answer })
+        let left = scripts.enumerate().map(|(place, (key, script))| (place, key, script)).collect();
+        Box::new(Self { left, running: BTreeMap::new(), done: BTreeMap::new(), gathered_bytes: 0, answer })
     }
 }
 
 impl<K: Send, T: Send, F: Fn(Vec<(K, Result<T, Fault>)>) -> Vec<u8> + Send> Call for Scripts<K, T, F> {
     fn poll(&mut self, session: &mut Session, _: &mut Homes, cx: &mut Cx) -> Option<Reply> {
-        if let Some((_, number, _)) = &self.running {
-            let (status, text) = session.admin_answers.remove(number)?;
-            let (key, _, sequel) = self.running.take()?;
-            self.left.push_front((key, sequel(outcome_of(status, &text))));
+        for (number, (status, text)) in std::mem::take(&mut session.admin_answers) {
+            let Some(Running { place, key, sequel, .. }) = self.running.remove(&number) else { continue };
+            self.gathered_bytes += text.len() + FIELD_BYTES * text.matches(':').count();
+            self.left.push_front((place, key, sequel(outcome_of(status, &text))));
         }
-        while let Some((key, script)) = self.left.pop_front() {
-            match (script, cx.lane.own_http_address()) {
-                (Script::Done(outcome), _) => self.done.push((key, outcome)),
-                (Script::Ask(..), None) => self.done.push((key, Err(Code::NotController.into()))),
-                (Script::Ask(request, sequel), Some(address)) => {
-                    let number = cx.fresh_id();
-                    cx.sockets.administer((session.client, number), &address, session.login.token(), request);
-                    self.running = Some((key, number, sequel));
-                    return None;
+        if self.gathered_bytes > GATHERED_BYTES_MAX {
+            let farewell =
+                Some("its call is about topics with too many settings; name fewer at a time".into());
+            return Some(Reply { frame: Vec::new(), farewell });
+        }
+        while let Some((place, key, script)) = self.left.pop_front() {
+            let (request, sequel) = match script {
+                Script::Done(outcome) => {
+                    self.done.insert(place, (key, outcome));
+                    continue;
                 }
+                Script::Ask(request, sequel) => (request, sequel),
+            };
+            // Two scripts about one topic run in their order.
+            let topic = topic_in(&request.path);
+            if self.running.len() >= AT_ONCE || self.running.values().any(|it| it.topic == topic) {
+                self.left.push_front((place, key, Script::Ask(request, sequel)));
+                break;
+            }
+            let (number, topic) = (cx.fresh_id(), topic.to_owned());
+            if cx.sockets.administer((session.client, number), session.login.token(), request) {
+                self.running.insert(number, Running { place, key, topic, sequel });
+            } else {
+                let refusal = outcome_of(429, "too many of this client's calls about topics are under way");
+                self.left.push_front((place, key, sequel(refusal)));
             }
         }
-        Some((self.answer)(std::mem::take(&mut self.done)).into())
+        self.running
+            .is_empty()
+            .then(|| (self.answer)(std::mem::take(&mut self.done).into_values().collect()).into())
     }
+
+    fn gathered_bytes(&self) -> usize {
+        self.gathered_bytes
+    }
+}
+
+/// A request's path, up to the end of its topic's name.
+fn topic_in(path: &str) -> &str {
+    path.match_indices(['/', '?']).nth(6).map_or(path, |(end, _)| &path[..end])
 }
 
 fn outcome_of(status: u16, text: &str) -> Result<Value, Fault> {

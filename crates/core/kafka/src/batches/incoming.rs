@@ -9,13 +9,16 @@ use kafka_protocol::ResponseError as Code;
 use ledger::WallTime;
 use message::{BATCH_MESSAGES_MAX, Body, Metadata, Part, Series, UNCOMPRESSED_BYTES_MAX};
 
-use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC, codecs, varint};
+use super::codecs::{self, Failure};
+use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC, varint};
 use crate::fault::Fault;
 
 /// Key_Shared routes a whole batch by one key, and these batches mix keys. Under one key, each stays in order.
 const ORDERING_KEY: &[u8] = b"kafka";
 /// Properties are told apart by their names. Of more headers than this, that is not worked out, and none becomes one.
 const PROPERTIES_MAX: usize = 256;
+/// The work of decompressing the largest batch, with an allowance for its blocks.
+const WORK_MAX: usize = UNCOMPRESSED_BYTES_MAX + (1 << 20);
 const CODEC_BITS: u16 = 7;
 /// The attributes of a batch in a transaction, and of one that ends it.
 const TRANSACTION_BITS: u16 = 0x30;
@@ -37,7 +40,7 @@ pub struct Incoming {
 type Numbers = (i64, u16, u32);
 
 impl Incoming {
-    /// Converts what a request has for one partition. `room` is what its batches may still take uncompressed, and
+    /// Converts what a request has for one partition. `room` is the work that its compressed batches may still take, and
     /// `stored_max` the size of the largest message.
     pub fn convert(batch: &[u8], room: &mut usize, stored_max: usize) -> Result<Self, Fault> {
         let invalid = |reason| Fault::new(Code::InvalidRecord, reason);
@@ -70,14 +73,9 @@ impl Incoming {
         {
             return Err(invalid("the batch's numbers contradict each other"));
         }
-        let (codec, bytes_max) = ((attributes & CODEC_BITS) as u8, UNCOMPRESSED_BYTES_MAX.min(*room));
-        // A batch that fails has taken its time too.
-        *room -= bytes_max;
-        let records =
-            if codec == 0 { Cow::from(packed) } else { codecs::decompress(codec, packed, bytes_max)?.into() };
-        *room += bytes_max.saturating_sub(records.len());
-        let too_large = || Fault::new(Code::MessageTooLarge, "the batch is too large; lower `batch.size`");
-        if count > BATCH_MESSAGES_MAX {
+        let codec = (attributes & CODEC_BITS) as u8;
+        let records = if codec == 0 { Cow::from(packed) } else { unpack(codec, packed, room)?.into() };
+        if count > BATCH_MESSAGES_MAX || records.len() > UNCOMPRESSED_BYTES_MAX {
             return Err(too_large());
         }
         let (mut payload, time, digest) =
@@ -139,6 +137,41 @@ impl Incoming {
     }
 }
 
+fn too_large() -> Fault {
+    Fault::new(Code::MessageTooLarge, "the batch is too large; lower `batch.size`")
+}
+
+/// Decompresses a batch's records, and takes that work from its request's `room`.
+fn unpack(codec: u8, packed: &[u8], room: &mut usize) -> Result<Vec<u8>, Fault> {
+    let work_max = WORK_MAX.min(*room);
+    let outcome = codecs::decompress(codec, packed, work_max);
+    // A batch that fails has taken its time too.
+    *room -= outcome.as_ref().map_or(work_max, |&(_, work)| work);
+    outcome.map(|(records, _)| records).map_err(|failure| match failure {
+        Failure::UnknownCodec => Code::UnsupportedCompressionType.into(),
+        Failure::Malformed => Fault::new(Code::InvalidRecord, "the batch cannot be decompressed"),
+        Failure::TooCostly if work_max == WORK_MAX => too_large(),
+        // It is not this batch's fault. Producers send it again at this code, and do not ask for metadata.
+        Failure::TooCostly => Fault::new(
+            Code::NotEnoughReplicas,
+            "the request's earlier batches have used up its time; send this one again",
+        ),
+    })
+}
+
+/// Of a repeated header, Kafka's clients take the last.
+fn drop_overridden(properties: &mut Vec<[&[u8]; 2]>) {
+    const FEW: usize = 8;
+    let is_overridden = |at: usize| properties[at + 1..].iter().any(|[name, _]| *name == properties[at][0]);
+    if properties.len() > FEW || (0..properties.len()).any(is_overridden) {
+        let mut by_name = Vec::from_iter(properties.drain(..).enumerate().rev());
+        by_name.sort_by_key(|&(_, [name, _])| name);
+        by_name.dedup_by_key(|&mut (_, [name, _])| name);
+        by_name.sort_unstable_by_key(|&(place, _)| place);
+        properties.extend(by_name.into_iter().map(|(_, property)| property));
+    }
+}
+
 /// The payload of a batch with these records, the latest of their times, and their [digest](Series::digest).
 fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8>, Option<u64>, u32)> {
     let mut payload = Vec::with_capacity(records.len() + 12 * records.len().min(count as usize));
@@ -153,14 +186,16 @@ fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8
         properties.clear();
         let headers = varint::visit_headers(record, |name, value| {
             let is_text = |bytes| str::from_utf8(bytes).is_ok();
-            if let Some(value) = value.filter(|value| is_text(name) && is_text(value))
-                && properties.len() < PROPERTIES_MAX
+            if properties.len() <= PROPERTIES_MAX
+                && let Some(value) = value.filter(|value| is_text(name) && is_text(value))
             {
-                // Of a repeated header, Kafka's clients take the last.
-                properties.retain(|[earlier, _]| *earlier != name);
                 properties.push([name, value]);
             }
         })?;
+        if properties.len() > PROPERTIES_MAX {
+            properties.clear();
+        }
+        drop_overridden(&mut properties);
         let in_base64 = key.filter(|key| str::from_utf8(key).is_err()).map(|key| BASE64_STANDARD.encode(key));
         let part = Part {
             key: in_base64.as_ref().map(String::as_bytes).or(key),
@@ -173,4 +208,28 @@ fn transcribe(mut records: &[u8], count: u32, first_time: i64) -> Option<(Vec<u8
         latest = latest.max(event_time);
     }
     records.is_empty().then_some((payload, latest, digest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The properties of a record with these headers, each of which has a name and a value of one letter.
+    fn properties_of(headers: &[[u8; 2]]) -> Vec<[u8; 2]> {
+        let mut record = vec![0, 0, 0, 1, 0];
+        varint::put(headers.len() as i64, &mut record);
+        record.extend(headers.iter().flat_map(|&[name, value]| [2, name, 2, value]));
+        let mut records = Vec::new();
+        varint::put(record.len() as i64, &mut records);
+        let (payload, ..) = transcribe(&[records, record].concat(), 1, 0).unwrap();
+        let (_, properties) = Part::split_off(&mut &payload[..]).unwrap();
+        properties.iter().map(|[name, value]| [name[0], value[0]]).collect()
+    }
+
+    #[test]
+    fn the_last_of_a_repeated_header_counts_and_too_many_are_not_compared() {
+        assert_eq!(properties_of(&[*b"b1", *b"a2", *b"c3", *b"a4"]), [*b"b1", *b"c3", *b"a4"]);
+        assert_eq!(properties_of(&[*b"a1"; PROPERTIES_MAX]), [*b"a1"]);
+        assert!(properties_of(&[*b"a1"; PROPERTIES_MAX + 1]).is_empty());
+    }
 }

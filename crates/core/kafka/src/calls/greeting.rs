@@ -15,6 +15,21 @@ use crate::frame::{Frame, OFFERED};
 use crate::login::{Login, MECHANISMS};
 use crate::names::text;
 
+fn farewell(fault: Fault) -> String {
+    format!("its login has failed with the code {}. {}", fault.code(), fault.reason())
+}
+
+/// Takes the token that follows version 0 of SaslHandshake. The answer is an empty frame, or else the connection's end.
+pub fn take_bare_token(
+    frame: &Frame,
+    login: &mut Login,
+    keys: Option<&TokenKeys>,
+    cx: &mut Cx,
+) -> Result<Reply, String> {
+    login.awaits_bare_token = false;
+    login.authenticate(frame.bare(), keys, cx).map(|_| vec![0; 4].into()).map_err(farewell)
+}
+
 /// The error says why the connection must be closed at once.
 pub fn greet(
     key: ApiKey,
@@ -24,17 +39,11 @@ pub fn greet(
     cx: &mut Cx,
 ) -> Result<Reply, String> {
     let head = frame.head();
-    let farewell =
-        |fault: Fault| format!("its login has failed with the code {}. {}", fault.code(), fault.reason());
     match key {
         ApiKey::SaslHandshake => {
             let request: SaslHandshakeRequest = frame.decode()?;
-            // After version 0, which clients expect to be offered, the token would come without a frame.
-            let outcome = if head.version == 0 {
-                Err(Code::UnsupportedVersion.into())
-            } else {
-                login.choose(&request.mechanism)
-            };
+            let outcome = login.choose(&request.mechanism);
+            login.awaits_bare_token = head.version == 0;
             let answer = SaslHandshakeResponse::default()
                 .with_error_code(code_of(&outcome))
                 .with_mechanisms(MECHANISMS.map(text).into());

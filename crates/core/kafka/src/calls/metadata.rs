@@ -7,16 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::metadata_response::{MetadataResponsePartition, MetadataResponseTopic};
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use kafka_protocol::protocol::StrBytes;
 use lane::Lane;
-use ledger::Time;
+use ledger::{ClusterId, Time};
 use probe::Bug;
 use records::TopicName;
 use records::catalogue::{Admission, Answer, Question, Refusal, Selection};
-use security::Right;
 
 use crate::brokers::Brokers;
 use crate::call::{Call, Reply};
@@ -24,6 +25,7 @@ use crate::context::Cx;
 use crate::fault::{Fault, code_of};
 use crate::frame::Head;
 use crate::homes::Homes;
+use crate::login::ANY;
 use crate::names::{name_of, partition_of, whole_topic};
 use crate::session::Session;
 
@@ -33,7 +35,6 @@ const OWNER_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from
 const CATALOGUE_WAIT: Duration = Duration::from_secs(10);
 /// It has so many questions open at most.
 const QUESTIONS_MAX: usize = 64;
-const ANY: &[Right] = &[Right::Produce, Right::Consume, Right::Admin];
 
 /// How far the catalogue has been asked about a topic.
 enum Step {
@@ -216,6 +217,12 @@ impl Metadata {
     }
 }
 
+/// The cluster's ID keeps clients from passing for lanes and doors, so they are told a name from which it cannot be worked out.
+fn name_of_cluster(id: ClusterId) -> StrBytes {
+    let hash = siphasher::sip128::SipHasher24::new_with_keys(id.0, 0).hash(b"the name for Kafka's clients");
+    StrBytes::from_string(BASE64_URL_SAFE_NO_PAD.encode(hash.as_bytes()))
+}
+
 impl Call for Metadata {
     fn poll(&mut self, session: &mut Session, _: &mut Homes, cx: &mut Cx) -> Option<Reply> {
         if let Some(id) = self.listing {
@@ -247,7 +254,7 @@ impl Call for Metadata {
         let controller = cx.lane.own_address().and_then(|own| brokers.id_of(own));
         let answer = MetadataResponse::default()
             .with_brokers(brokers.describe(session.client, cx.sockets))
-            .with_cluster_id(Some(StrBytes::from_string(session.cluster.to_string())))
+            .with_cluster_id(Some(name_of_cluster(session.cluster)))
             .with_controller_id(controller.unwrap_or(BrokerId(-1)))
             .with_topics(topics);
         Some(self.head.answer(&answer).into())

@@ -8,7 +8,7 @@ mod produce;
 
 use kafka_protocol::messages::ApiKey;
 
-pub use self::greeting::greet;
+pub use self::greeting::{greet, take_bare_token};
 pub use self::produce::Produce;
 use crate::call::Call;
 use crate::context::Cx;

@@ -51,6 +51,8 @@ impl Produce {
                 return Err(Code::InvalidRequiredAcks.into());
             }
             let partition = (name.into(), index);
+            // Converting takes time, which a client without the right must not be given.
+            session.check_producer(&partition, cx)?;
             let batch = Incoming::convert(records, &mut room, message_bytes_max)
                 .inspect_err(|_| session.on_unsent_batch(&partition))?;
             if !batch.is_idempotent() {

@@ -3,6 +3,7 @@
 mod describing;
 mod fetching;
 mod groups;
+mod guarding;
 mod producing;
 
 use bytes::Bytes;

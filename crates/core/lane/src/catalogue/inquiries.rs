@@ -30,7 +30,7 @@ pub struct Inquiry<A> {
     pub is_for_mirror: bool,
     /// The client to which the answer goes, if that may be large.
     reader: Option<ClientId>,
-    _charge: Charge,
+    charge: Charge,
 }
 
 impl<A> Inquiry<A> {
@@ -86,7 +86,7 @@ impl<A> Inquiries<A> {
             Some(client) => &mut self.readers.entry(client).or_insert_with(no_reads).waiting,
             None => &mut self.unsent,
         };
-        queue.push_back(Inquiry { asker, question, is_for_mirror: false, reader, _charge: charge });
+        queue.push_back(Inquiry { asker, question, is_for_mirror: false, reader, charge });
         Ok(())
     }
 
@@ -95,7 +95,11 @@ impl<A> Inquiries<A> {
         let Some(reads) = self.readers.get_mut(&client) else { return };
         let count = reads.waiting.len().min(READS_MAX - reads.ahead);
         reads.ahead += count;
-        self.unsent.extend(reads.waiting.drain(..count));
+        for mut inquiry in reads.waiting.drain(..count) {
+            // It stays with the catalogue even if its client leaves, so the limit on a client's reads does not bound these.
+            inquiry.charge.set(inquiry.charge.amount() + TURN_BYTES);
+            self.unsent.push_back(inquiry);
+        }
     }
 
     /// Whether a client has reads that wait for [`Self::release_reads`].
@@ -126,9 +130,11 @@ impl<A> Inquiries<A> {
         self.unsent.extend(self.put_off.drain(..));
     }
 
-    /// The next question to ask. Hand it to [`Self::asked`], [`Self::put_off`] or [`Self::finish`].
+    /// The next question to ask. Hand it to [`Self::asked`], [`Self::put_off`] or [`Self::finish`]. The reads of
+    /// clients that have gone are dropped.
     pub fn next(&mut self) -> Option<Inquiry<A>> {
-        self.unsent.pop_front()
+        let is_awaited = |it: &Inquiry<A>| it.reader.is_none_or(|client| self.readers.contains_key(&client));
+        std::iter::from_fn(|| self.unsent.pop_front()).find(is_awaited)
     }
 
     pub fn asked(&mut self, id: MetaId, inquiry: Inquiry<A>) {
@@ -260,6 +266,20 @@ mod tests {
         inquiries.recall_what_memory_may_answer();
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(inquiries.next()?.asker))), [1, 2]);
         assert!(inquiries.answered(MetaId(1)).is_none() && inquiries.answered(MetaId(0)).is_some());
+    }
+
+    #[test]
+    fn the_reads_of_a_client_that_has_gone_are_not_asked_again() {
+        let mut inquiries = Inquiries::new(BYTES);
+        for n in 0..3 {
+            inquiries.push(n, question("a/a"), Some(ClientId(n))).unwrap();
+            inquiries.release_reads(ClientId(n));
+        }
+        assert_eq!(ask_all(&mut inquiries), [0, 1, 2]);
+        [0, 2].into_iter().for_each(|n| inquiries.forget(ClientId(n)));
+        assert!(inquiries.turn_to_mirror(MetaId(2)));
+        inquiries.recall_what_memory_may_answer();
+        assert_eq!(ask_all(&mut inquiries), [1]);
     }
 
     #[test]

@@ -36,12 +36,6 @@ impl Lane {
         Some(LaneAddress { host: &broker.host, port: broker.port + self.cluster.lane })
     }
 
-    /// The `host:port` of its broker's admin API, if that is registered.
-    pub fn own_http_address(&self) -> Option<String> {
-        let broker = &self.cluster.directory.member(self.cluster.directory.me())?.record;
-        Some(format!("{}:{}", broker.host, broker.http_port))
-    }
-
     /// The lane that serves a topic, or would. There is none while its shard is between owners.
     pub fn lane_for(&self, topic: &TopicName) -> Option<LaneAddress<'_>> {
         let shard = self.cluster.shard_of(topic);

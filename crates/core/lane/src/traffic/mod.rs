@@ -178,6 +178,11 @@ impl Traffic {
         Ok(())
     }
 
+    /// Whose share a connection uses, while it is open.
+    pub fn holder_of(&self, client: ClientId) -> Option<&str> {
+        self.connections.get(&client).map(|connection| &*connection.holder)
+    }
+
     /// Refunds all that a connection holds.
     pub fn close(&mut self, client: ClientId) {
         self.connections.remove(&client);

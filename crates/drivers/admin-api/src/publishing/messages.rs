@@ -10,6 +10,7 @@ use records::{Schema, TopicName};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
+use topics::NAME_BYTES_MAX;
 
 use crate::api::Api;
 use crate::failure::Failure;
@@ -63,13 +64,18 @@ impl Messages {
         self.producer_name.as_deref().filter(|name| !name.is_empty())
     }
 
-    pub fn checked(&self) -> Result<Vec<Message>, Failure> {
+    /// Takes its messages out, without what nothing reads. Whatever is copied for each partition is checked here or with the schema.
+    pub fn take_checked(&mut self) -> Result<Vec<Message>, Failure> {
+        if self.producer_name().is_some_and(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(Failure::refused(format!("names may have {NAME_BYTES_MAX} bytes at most")));
+        }
         if self.messages.len() > MESSAGES_MAX {
             return Err(Failure::malformed(format!("it has over {MESSAGES_MAX} messages; send several")));
         }
         let read =
-            |(index, json)| input::from_json(json).map_err(|it| it.within(&format!("messages[{index}]")));
-        let messages: Vec<Message> = self.messages.iter().enumerate().map(read).collect::<Result<_, _>>()?;
+            |(index, json)| input::from_json(&json).map_err(|it| it.within(&format!("messages[{index}]")));
+        let trees = std::mem::take(&mut self.messages).into_iter();
+        let messages: Vec<Message> = trees.enumerate().map(read).collect::<Result<_, _>>()?;
         let numbers: Vec<_> = messages.iter().filter_map(Message::sequence_id).collect();
         if !(numbers.is_empty() || (numbers.len() == messages.len() && numbers.is_sorted_by(|a, b| a < b))) {
             return Err(Failure::malformed(
@@ -80,7 +86,12 @@ impl Messages {
     }
 
     /// `None` for plain bytes.
-    pub async fn schema(&self, api: &Api, topic: &TopicName) -> Result<Option<pulsar_wire::Schema>, Failure> {
+    pub async fn schema(
+        &self,
+        api: &Api,
+        topic: &TopicName,
+        messages: &[Message],
+    ) -> Result<Option<pulsar_wire::Schema>, Failure> {
         input::refuse_if_set("keySchema", self.key_schema.clone())?;
         let version = self.schema_version.and_then(|Lenient(version)| version.try_into().ok());
         let schema = match (version, self.value_schema.as_deref().filter(|text| !text.is_empty())) {
@@ -90,10 +101,11 @@ impl Messages {
         };
         match schema.kind_name() {
             "NONE" => return Ok(None),
-            "JSON" => self.check_payloads_are_json()?,
+            "JSON" => check_payloads_are_json(messages)?,
             kind if !TEXTUAL.contains(&kind) => return Err(not_over_http(kind)),
             _ => {}
         }
+        records::versions::check_size(&topic.path(), &schema).map_err(Failure::conflict)?;
         let properties = schema.properties.into_iter().map(|(key, value)| KeyValue { key, value }).collect();
         Ok(Some(pulsar_wire::Schema {
             name: schema.name,
@@ -102,17 +114,18 @@ impl Messages {
             properties,
         }))
     }
+}
 
-    fn check_payloads_are_json(&self) -> Result<(), Failure> {
-        for (index, message) in self.messages.iter().enumerate() {
-            serde_json::from_str::<IgnoredAny>(message["payload"].as_str().unwrap_or_default())
-                .map_err(|error| Failure::malformed(error).within(&format!("messages[{index}].payload")))?;
-        }
-        Ok(())
+fn check_payloads_are_json(messages: &[Message]) -> Result<(), Failure> {
+    for (index, message) in messages.iter().enumerate() {
+        serde_json::from_str::<IgnoredAny>(&message.payload)
+            .map_err(|error| Failure::malformed(error).within(&format!("messages[{index}].payload")))?;
     }
+    Ok(())
 }
 
 fn described(text: &str, topic: &TopicName) -> Result<Schema, Failure> {
+    input::check_values(text.as_bytes())?;
     let Described { kind, schema, properties } = serde_json::from_str(text).map_err(Failure::malformed)?;
     let kind = if kind == "BYTES" { "NONE" } else { &kind };
     let definition = BASE64_STANDARD.decode(schema.unwrap_or_default());
@@ -157,6 +170,15 @@ impl Message {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_name_is_refused_before_any_route_is_made() {
+        let checked = |bytes| {
+            let body = serde_json::json!({ "producerName": "x".repeat(bytes), "messages": [] });
+            input::from_json::<Messages>(&body).ok().unwrap().take_checked().is_ok()
+        };
+        assert_eq!([NAME_BYTES_MAX, NAME_BYTES_MAX + 1].map(checked), [true, false]);
+    }
 
     #[test]
     fn equal_messages_without_an_id_are_no_resends_of_each_other() {

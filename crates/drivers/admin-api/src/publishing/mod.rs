@@ -44,20 +44,20 @@ pub fn routes() -> Routes {
 }
 
 async fn to_topic(api: Api, names: Names, Body(messages): Body<Messages, true>) -> Receipts {
-    publish(&api, &names.topic, None, &messages).await
+    publish(&api, &names.topic, None, messages).await
 }
 
 async fn to_partition(api: Api, names: Names, Body(messages): Body<Messages, true>) -> Receipts {
-    publish(&api, &names.topic, Some(names.get("partition")?), &messages).await
+    publish(&api, &names.topic, Some(names.get("partition")?), messages).await
 }
 
-async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Messages) -> Receipts {
+async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, mut request: Messages) -> Receipts {
     let deadline = Instant::now() + api.broker.patience();
     if topic.is_of_coordinators() {
         return Err(Failure::refused(format!("{topic} stands for the coordinators, and takes no messages")));
     }
-    let messages = request.checked()?;
-    let schema = request.schema(api, topic).await?;
+    let messages = request.take_checked()?;
+    let schema = request.schema(api, topic, &messages).await?;
     let partitions = match standing::has_any(topic) {
         true => 0,
         false => topics::partitions(&api.store, &topic.path(), chosen.is_none()).await?,
@@ -72,16 +72,17 @@ async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Me
     let outcomes = for_each(router.sort(messages, deadline).await?, |(route, places)| async move {
         let mut producer = router.producer(&route, places.iter().map(|&place| &messages[place]).collect())?;
         let failure = producer.publish(deadline).await.err();
-        Ok((places, producer, failure))
+        // The rest of it has a copy of the schema.
+        Ok((places, (producer.topic, producer.receipts, producer.schema_version), failure))
     });
 
     let (mut results, mut status) = (vec![Value::Null; messages.len()], StatusCode::OK);
     let mut answer = json!({ "schemaVersion": -1 });
-    for (places, producer, failure) in outcomes.await? {
+    for (places, (member, receipts, schema_version), failure) in outcomes.await? {
         for (index, place) in places.into_iter().enumerate() {
-            results[place] = result(producer.receipts.get(index), &producer.topic, failure.as_ref());
+            results[place] = result(receipts.get(index), &member, failure.as_ref());
         }
-        if let Some(version) = producer.schema_version {
+        if let Some(version) = schema_version {
             answer["schemaVersion"] = version.into();
         }
         // Pulsar answers 200 even so. But a device that looks only at the status would then lose messages.

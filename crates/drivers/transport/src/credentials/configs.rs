@@ -31,9 +31,20 @@ pub enum Callers {
     Anyone,
 }
 
+/// Whose bytes a connection to another node carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Speaker {
+    /// The process's own, so it shows its certificate if it has one.
+    Own,
+    /// A client's. No certificate is shown, since that would lend the client a node's rights.
+    Client,
+}
+
 pub(super) struct Configs {
     pub certificates: Arc<Certificates>,
     pub client: Arc<ClientConfig>,
+    /// The same without a certificate.
+    pub bare_client: Arc<ClientConfig>,
     pub server_verifier: Arc<dyn ServerCertVerifier>,
     /// For nodes, and for anyone.
     servers: Option<[Servers; 2]>,
@@ -62,12 +73,20 @@ impl Configs {
             revoked: certificates.revoked.clone(),
         });
         let client = client.dangerous().with_custom_certificate_verifier(server_verifier.clone());
+        let mut bare_client = client.clone().with_no_client_auth();
         let Some(node) = &certificates.node else {
-            let client = Arc::new(client.with_no_client_auth());
-            return Ok(Self { certificates: Arc::new(certificates), client, server_verifier, servers: None });
+            let (certificates, client) = (Arc::new(certificates), Arc::new(bare_client));
+            return Ok(Self {
+                certificates,
+                bare_client: client.clone(),
+                client,
+                server_verifier,
+                servers: None,
+            });
         };
         let mut client = client.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(node.key.clone())));
         client.alpn_protocols = vec![NODE_PROTOCOL.into(), HTTP_PROTOCOL.into()];
+        bare_client.alpn_protocols.clone_from(&client.alpn_protocols);
         let server = |callers, provider: &Arc<CryptoProvider>| {
             let name = certificates.name_of_nodes().map(String::from);
             let verifier = NodeVerifier {
@@ -99,7 +118,8 @@ impl Configs {
             })
         };
         let servers = Some([both(Callers::Nodes)?, both(Callers::Anyone)?]);
-        Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), server_verifier, servers })
+        let (client, bare_client) = (Arc::new(client), Arc::new(bare_client));
+        Ok(Self { certificates: Arc::new(certificates), client, bare_client, server_verifier, servers })
     }
 
     pub fn server(&self, callers: Callers, hello: &ClientHello) -> Option<Arc<ServerConfig>> {

@@ -28,8 +28,8 @@ use rustls::{ClientConfig, ServerConfig};
 use security::{ProviderKeys, TokenKeys, Validity};
 
 pub use self::certificates::Certificates;
-pub use self::configs::Callers;
 use self::configs::Configs;
+pub use self::configs::{Callers, Speaker};
 pub use self::files::*;
 use self::keys::KeyFiles;
 use self::oidc::Fetcher;
@@ -256,9 +256,17 @@ impl Credentials {
     }
 
     /// How to call `host:port`, and the name that its certificate must have.
-    pub(crate) fn client(&self, address: &str) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
+    pub(crate) fn client(
+        &self,
+        address: &str,
+        speaker: Speaker,
+    ) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        Ok((self.configs().client.clone(), ServerName::try_from(host.to_owned()).map_err(io::Error::other)?))
+        let config = match speaker {
+            Speaker::Own => self.configs().client.clone(),
+            Speaker::Client => self.configs().bare_client.clone(),
+        };
+        Ok((config, ServerName::try_from(host.to_owned()).map_err(io::Error::other)?))
     }
 
     fn configs(&self) -> Arc<Configs> {

@@ -17,7 +17,7 @@ pub enum Shown {
 impl Credentials {
     /// Makes a handshake with `host:port`. `None` if that fails for any other reason than a revocation.
     pub async fn shown_at(&self, address: &str) -> Option<Shown> {
-        let (config, name) = self.client(address).ok()?;
+        let (config, name) = self.client(address, super::Speaker::Own).ok()?;
         // A session that is resumed shows no certificate.
         let mut config = (*config).clone();
         config.resumption = rustls::client::Resumption::disabled();
