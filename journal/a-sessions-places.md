@@ -32,4 +32,4 @@ A replacement takes four syncs in a row: the departure, the join, the home's lis
 
 At first the edge judged by itself whether a topic had anything under way, which [lost a message](bugs/a-late-ack-took-another-topics-message.md) and [sent devices away](bugs/a-place-was-given-up-by-guesswork.md). Now the topic says so, and its run ends.
 
-The simulator's devices have two topics, so only the tests in `mqtt/tests/devices/places.rs` and the case `devices/screen-watches-truck-after-truck` reach this.
+In the simulator a session has three places, and a screen that acks late watches five topics in turn. The tests in `mqtt/tests/devices/places.rs` and the case `devices/screen-watches-truck-after-truck` also reach this.

@@ -6,7 +6,6 @@
 
 | Open | The next step |
 |---|---|
-| **A resend at QoS 2 [is stored twice](bugs/open-seeds.md#one-with-devices-at-a981f40c)** if etcd is rebuilt just after an upgrade is finalized. This comes before any speed work. | Keep an ID whose digest is still sought, and give that a test. |
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
 | A reader of Go's [was refused for its own attach](promise-check-runs.md#a-reader-that-was-in-its-own-way), once. | Add a reader that is asked to repeat its place to `topics/twice-broken-client-returns`, and deal the gateways' faults without TLS, so that the wire shows the order. |
 

@@ -148,6 +148,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A late receipt completed another send with the same sequence ID](late-receipt-completed-another-send.md)
 - [A late resend got a receipt for a message that had expired unseen](a-late-resend-got-a-receipt-for-an-expired-message.md)
 - [A late send wedged Java's producer for good](a-late-send-wedged-javas-producer.md)
+- [A late will took one of its device's places](a-late-will-took-a-place.md)
 - [A later era gave a Kafka group a deleted topic's offset](a-later-era-revived-a-groups-offset.md)
 - [A limit of zero unacked entries starved every consumer](limit-of-zero-starved-consumers.md)
 - [A limit that was held up on its way came into force after it had been lifted](a-held-up-limit-came-back.md)
@@ -246,6 +247,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A record came to count on a disk that was already gone](close-counted-an-emptied-node.md)
 - [A recovered entry outlived its time to live by two tolerances](two-tolerances-added-up.md)
 - [A refusal crossed a repeated subscribe](refusal-crossed-a-repeat.md)
+- [A refusal over HTTP hid a stored message](a-refusal-over-http-hid-a-stored-message.md)
 - [A refused resend of Kafka's hid the next record](a-refused-resend-hid-the-next-record.md)
 - [A refused schema destroyed another topic's deleted versions](a-refused-schema-cost-deleted-versions.md)
 - [A refused subscription still created its topic](a-refused-subscription-created-its-topic.md)
@@ -307,6 +309,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A single certificate could not be revoked](a-certificate-could-not-be-revoked.md)
 - [A site that was handed over still took a change of limits](a-limit-was-lifted-at-the-old-site.md)
 - [A site that was put back forgot its hand-over](a-site-that-was-put-back-forgot-its-hand-over.md)
+- [A skip forgot a packet ID whose digest was still sought](a-skip-forgot-an-id-that-was-still-sought.md)
 - [A skip in a table counted offsets, not rows](a-skip-counted-offsets-for-rows.md)
 - [A skip of a table's rows went on in the log](a-skip-of-rows-went-on-in-the-log.md)
 - [A slow clock dated restore points early](a-slow-clock-dated-restore-points-early.md)
@@ -320,6 +323,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A standby's idle restore points hid the backup](a-standbys-idle-points-hid-the-backup.md)
 - [A start at a chunked message names its first chunk](a-start-at-a-first-chunk.md)
 - [A start or a seek at the latest tore a commit](the-latest-tore-a-commit.md)
+- [A starting broker sent MQTT.js away for good](a-refusal-sent-mqttjs-away-for-good.md)
 - [A starved thread missed a hang-up](a-starved-thread-missed-a-hang-up.md)
 - [A state ledger that could not be true ended the broker](topic-starts-in-the-future.md)
 - [A storage node took another build's files for damage](unreadable-files-taken-for-damage.md)
@@ -360,6 +364,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A trim during a second upload stopped a shard's backups](a-trim-stopped-the-uploads.md)
 - [A trim whose record was lost shifted a topic's cursors](lost-trim-shifts-cursors.md)
 - [A trimmed generation stayed on a disk](deleted-before-the-watch.md)
+- [A truck blocked its own revocation](a-truck-blocked-its-own-revocation.md)
 - [A twin that was ignored had a chunk stored twice](an-ignored-twin-doubled-a-chunk.md)
 - [A twin was lost after Go's client had repeated an attach](a-twin-was-taken-for-a-stragglers-copy.md)
 - [A view at the latest missed a deletion, got half a commit, or was refused](a-view-at-the-latest-missed-a-deletion.md)
@@ -447,6 +452,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Archived generations kept the disks full](archived-generations-kept-the-disks-full.md)
 - [At QoS 2, a batch overtook a single message](a-batch-overtook-a-single-message.md)
 - [Batches shrank a device's window at QoS 1](batches-shrank-a-devices-window.md)
+- [Behind nginx, Paho was taken for a web page](paho-was-taken-for-a-page.md)
 - [Behind the proxy, pulsar-rs waited for a silent broker](one-host-behind-the-proxy.md)
 - [Changes that outran the disks kept a snapshot from ending](changes-outran-a-snapshot.md)
 - [Checks that the fixes left looser](checks-that-are-looser.md)
@@ -704,6 +710,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Waiting producers kept 120 MB each](held-requests-kept-their-properties.md)
 - [What a consumer's client decides alone](what-consumers-decide-alone.md)
 - [What only skipped nodes knew of the catalogue was overwritten](skipped-nodes-changes-were-overwritten.md)
+- [While etcd was away, new trucks held up known ones](new-trucks-held-up-known-ones.md)
 - [With one member of etcd dead, an upgrade left the cluster stopped](an-upgrade-waited-for-a-dead-member.md)
 - [With over five seats, a drain could wait for good](a-wide-drain-waited-for-good.md)
 - [Without etcd, a device needs its first topic](a-device-needs-its-first-topic.md)

@@ -7,11 +7,7 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## One with devices at a981f40c
 
-**27259200000868 `--devices` is a wrong answer of ours, and is not mended.** A device publishes at QoS 2 at level 1, and never hears its `PUBREC`. The cluster is finalized, the shard moves, and etcd is rebuilt. The device's resend, which has `DUP`, is then stored again.
-
-An ID of level 1 has no digest until [the search for it](../packet-ids.md#ids-of-level-1) has ended. When a guest returns after a skip, `compare_history`, in `mqtt/src/owner/returns.rs`, releases every ID without a digest, on the belief that its message is gone. Here the guest's history had been saved at level 2, but no search had ended for it. A build that replays the seed exactly shows that state for the device's ID 1.
-
-The cure is to keep such an ID while `guest.awaits_digests()`. The search then gives it a digest that needs `DUP`. With that change the seed passes. It came too late for the release's checks, and still needs a test, and a rule for an ID whose message that later search does not find.
+**27259200000868 `--devices` was a wrong answer of ours, and [is mended](a-skip-forgot-an-id-that-was-still-sought.md).**
 
 ## One with schemas at 0d50867c
 

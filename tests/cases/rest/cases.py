@@ -4,6 +4,7 @@ import base64
 import itertools
 import json
 import threading
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -232,6 +233,26 @@ def busy_topic_keeps_its_producers(folder):
         return is_right and len(names) < 2000 and have_left, f"{len(stored)} are stored by {len(names)} producers; right: {is_right}; they have left: {have_left}"
 
 
+def refusal_hides_nothing_stored(folder):
+    """The owner dies while it stores a message that fills the backlog, so the next owner refuses the request's producer."""
+    with small_cluster(folder, "broker:wait_seconds=100", brokers=2, shards=16) as cluster, ThreadPoolExecutor(1) as pool:
+        cluster.shim_disks()
+        cluster.up()
+        cluster.must("POST", "namespaces/public/default/backlogQuota", {"limitSize": 10_000, "policy": "producer_exception"})
+        client = stock_client(cluster.url.partition(",")[0])
+        topic = next(name for name in map("scans-{}".format, range(99)) if owner_of(cluster, name) == "broker-1")
+        client.subscribe(topic, "billing").close()
+        require(post(cluster, topic, ["first"])[0] == 200, "the first message is refused")
+        cluster.delay_syncs("storage", 400)
+        request = pool.submit(post, cluster, topic, ["x" * 20_000])
+        # Whenever the kill comes, the answer must be true. At this moment it most likely comes between the append and its receipt.
+        time.sleep(0.6)
+        cluster.kill("broker-1")
+        cluster.delay_syncs("storage", 0)
+        (status, _), stored = request.result(), len(payloads(client, topic)) - 1
+        return status == 503 or stored == (status == 200), f"the status is {status}, and {stored} of its one message is stored"
+
+
 def owner_of(cluster, topic):
     url = cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/lookup/v2/topic/persistent/public/default/{topic}")
     with HTTP.open(url, timeout=120) as answer:
@@ -239,4 +260,4 @@ def owner_of(cluster, topic):
     return next(name for name in cluster.names("broker") if port in cluster.nodes[name]["ports"])
 
 
-CASES = by_name(busy_topic_keeps_its_producers, what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)
+CASES = by_name(refusal_hides_nothing_stored, busy_topic_keeps_its_producers, what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)

@@ -117,4 +117,21 @@ def rights_end_with_their_tenant(_: Path) -> Verdict:
         return verdict({"the deletion waits until its administrator is refused": all(rounds)})
 
 
-CASES = rights_end_with_their_tenant, no_right_implies_another, unreadable_key_admits_nobody, grants_from_before_security_do_not_count
+def slow_bodies_hold_up_no_other(_: Path) -> Verdict:
+    """A truck begins more requests than its namespace has turns, and sends none of their bodies. They may wait for ten minutes."""
+    with Cluster("broker:wait_seconds=600") as cluster, contextlib.ExitStack() as calls:
+        require(cluster.http("PUT", PATH, cluster.operator)[0] == 204, "the topic is not made")
+        require(cluster.http("POST", f"{PATH}/permissions/truck", cluster.operator, ["produce"])[0] == 204, "the right is not granted")
+        truck, depot = cluster.token("truck", "guest/own/nothing=consume"), cluster.token("depot", "public/default=produce")
+        scans, many = "/topics/persistent/public/default/scans", {"messages": [{"payload": "berth 4" * 10}] * 300}
+        require(wait_until(lambda: cluster.http("POST", scans, truck, many)[0] == 200, 60), "the grant is not in force")
+        for method, path in [("GET", "/admin/v2/schemas/public/default/scans/schema"), ("POST", scans)] * 20:
+            call = calls.enter_context(contextlib.closing(cluster.https()))
+            call.request(method, path, None, {"Authorization": f"Bearer {truck}", "Content-Length": "20000"})
+        return verdict({
+            "another subject publishes": cluster.http("POST", scans, depot, many, seconds=60)[0] == 200,
+            "its right is revoked": cluster.http("DELETE", f"{PATH}/permissions/truck", cluster.operator, seconds=60)[0] == 204,
+        })
+
+
+CASES = slow_bodies_hold_up_no_other, rights_end_with_their_tenant, no_right_implies_another, unreadable_key_admits_nobody, grants_from_before_security_do_not_count

@@ -51,6 +51,8 @@ pub struct Tuning {
     pub head_start_millis: u64,
     /// When a shard with so many topics moves, the clients of its busiest are told of the new owner first.
     pub large_shard_topics: usize,
+    /// How many topics a device's connection uses at a time, if that is to be fewer than its packet IDs allow.
+    pub session_topics_max: u8,
     /// When a broker or a storage node counts as failed or slow.
     pub timeouts: Timeouts,
     /// When generations roll, and how large appends are.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             inquiry_bytes: 128 << 20,
             head_start_millis: 1000,
             large_shard_topics: 256,
+            session_topics_max: u8::MAX,
             timeouts: Timeouts::default(),
             log: LogTuning::default(),
             topics: TopicTuning::default(),

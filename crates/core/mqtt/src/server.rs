@@ -39,7 +39,7 @@ impl Mqtt {
     /// No connections yet. With `token_keys`, it serves only devices that show a token which one of them signed.
     pub fn new(config: &LaneConfig, token_keys: Option<KeySource>) -> Self {
         Self {
-            edges: Edges::new(config.tuning.message_bytes_max, token_keys),
+            edges: Edges::new(&config.tuning, token_keys),
             inbox: Inbox::default(),
             shards: Some(Box::new((Homes::new(config.settings.shards), Owner::default()))),
             tick_at: Time::default(),

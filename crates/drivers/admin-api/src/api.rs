@@ -11,15 +11,15 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use control::changes::AT_ONCE;
 use ledger::BrokerRecord;
-use metadata::catalogue::{Pass, Service, Share, Work};
+use metadata::catalogue::{Service, Share, Work};
 use serde_json::Value;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
 use topics::admin::{Outcome, Request};
 
 use crate::caller::{Caller, Pauses};
 use crate::failure::Failure;
 use crate::path::{self, Names};
+use crate::turn::{Turn, Upload};
 
 /// The broker that serves the API.
 pub trait Broker: Send + Sync + 'static {
@@ -74,7 +74,7 @@ pub struct Api {
     pub store: Share,
     pub broker: Arc<dyn Broker>,
     /// The request's turn among those of its namespace.
-    pub(crate) pass: Arc<Pass>,
+    pub(crate) pass: Arc<Turn>,
     /// Keeps its calls to other brokers to [`AT_ONCE`], even when it goes through many topics and their partitions.
     pub(crate) sockets: Arc<Semaphore>,
     /// The caller's credentials, with which other brokers are asked on its behalf.
@@ -93,7 +93,7 @@ pub struct Api {
 impl Api {
     /// Waits for the request's turn.
     pub(crate) async fn enter(
-        parts: &mut Parts,
+        (parts, upload): (&mut Parts, Option<Upload<'_>>),
         broker: &Arc<dyn Broker>,
         work: Work,
     ) -> Result<Self, Failure> {
@@ -101,12 +101,11 @@ impl Api {
         let catalogue =
             broker.catalogue().ok_or_else(|| Failure::unavailable("this broker is waiting for etcd"))?;
         // Requests about the whole cluster share a placeholder for a namespace.
-        let store = catalogue.share(Names::from_request_parts(parts, broker).await?.namespace());
-        let pass = timeout(broker.patience(), store.enter(work)).await.map_err(|_| {
-            let reason = "too many requests about this namespace are under way, or their answers are unread; \
-                          nothing was done, so try again";
-            Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
-        })?;
+        let names = Names::from_request_parts(parts, broker).await?;
+        let store = catalogue.share(names.namespace());
+        let pass =
+            Turn::take((&store, names.namespace()), (&parts.extensions, upload), work, broker.patience())
+                .await?;
         let (its_caller, its_broker) = (Arc::clone(&caller), Arc::clone(broker));
         Ok(Self {
             store: store.until(move || its_caller.may_have_given_up(its_broker.pauses())),
@@ -140,7 +139,7 @@ impl FromRequestParts<Arc<dyn Broker>> for Api {
     async fn from_request_parts(parts: &mut Parts, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
         match parts.extensions.remove() {
             Some(api) => Ok(api),
-            None => Self::enter(parts, broker, Work::Request).await,
+            None => Self::enter((parts, None), broker, Work::Request).await,
         }
     }
 }

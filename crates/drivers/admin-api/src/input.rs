@@ -6,24 +6,22 @@
 //! a field of a body that is set, and whose name is nearly one that we know.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
-use tokio::time::timeout;
 use transport::LoggedOnce;
 
 use crate::Broker;
 use crate::failure::Failure;
+use crate::turn::read_body;
 
-const BODY_BYTES_MAX: usize = 64 << 10;
+pub const BODY_BYTES_MAX: usize = 64 << 10;
 /// JSON may spend six bytes on each byte of a schema.
-const LARGE_BODY_BYTES_MAX: usize = 2 << 20;
+pub const LARGE_BODY_BYTES_MAX: usize = 2 << 20;
 
 /// How many values a body may have. Each takes about 100 bytes once it is read, and an object as much as eight do.
 const VALUES_MAX: usize = 100_000;
@@ -194,17 +192,6 @@ pub fn check_values(json: &[u8]) -> Result<(), Failure> {
         return Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, reason));
     }
     Ok(())
-}
-
-async fn read_body(body: axum::body::Body, bytes_max: usize, patience: Duration) -> Result<Bytes, Failure> {
-    match timeout(patience, axum::body::to_bytes(body, bytes_max)).await {
-        Ok(Ok(bytes)) => Ok(bytes),
-        Ok(Err(error)) => {
-            let reason = format!("this request's body may have {bytes_max} bytes at most: {error}");
-            Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, reason))
-        }
-        Err(_) => Err(Failure::new(StatusCode::REQUEST_TIMEOUT, "the request's body did not arrive in time")),
-    }
 }
 
 /// A number or a flag, which may come in quotes: Pulsar takes either, and tools have come to rely on it.

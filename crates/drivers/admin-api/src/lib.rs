@@ -40,6 +40,7 @@ mod time;
 mod topics;
 mod transactions;
 mod truncation;
+mod turn;
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
-use metadata::catalogue::{Pass, Work};
+use metadata::catalogue::Work;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -22,6 +22,7 @@ use crate::failure::Failure;
 use crate::handshake;
 use crate::input::{self, Body, NoQuery, Query};
 use crate::path::Names;
+use crate::turn::{Turn, Upload};
 
 const SMALL_PUBLISH_BYTES: u64 = 16 << 10;
 
@@ -153,7 +154,8 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     }
     let is_small = body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_PUBLISH_BYTES);
     let work = if work == Work::Publish && is_small { Work::SmallPublish } else { work };
-    let api = Api::enter(&mut parts, &broker, work).await?;
+    let upload = Upload { body: &mut body, bytes_max: T::body_bytes_max() };
+    let api = Api::enter((&mut parts, Some(upload)), &broker, work).await?;
     let pass = Arc::clone(&api.pass);
     if parts.method != Method::GET && matches!(work, Work::Request) {
         api.check_caller().await?;
@@ -199,7 +201,7 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
 /// An answer keeps its pass until the socket has taken it, so a caller that does not read pins only so much.
 struct Unsent {
     bytes: Bytes,
-    _pass: Arc<Pass>,
+    _pass: Arc<Turn>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -217,6 +219,10 @@ pub trait Arguments {
     fn body() -> Option<Fields> {
         None
     }
+
+    fn body_bytes_max() -> usize {
+        input::BODY_BYTES_MAX
+    }
 }
 
 impl Arguments for Api {}
@@ -231,6 +237,10 @@ impl<T: DeserializeOwned> Arguments for Query<T> {
 impl<T: DeserializeOwned, const IS_LARGE: bool> Arguments for Body<T, IS_LARGE> {
     fn body() -> Option<Fields> {
         Some(input::fields_of::<T>())
+    }
+
+    fn body_bytes_max() -> usize {
+        if IS_LARGE { input::LARGE_BODY_BYTES_MAX } else { input::BODY_BYTES_MAX }
     }
 }
 
@@ -250,6 +260,10 @@ macro_rules! arguments {
 
             fn body() -> Option<Fields> {
                 None$(.or($each::body()))*
+            }
+
+            fn body_bytes_max() -> usize {
+                input::BODY_BYTES_MAX$(.max($each::body_bytes_max()))*
             }
         }
     };

@@ -19,8 +19,10 @@ const BODY_BYTES_MAX: usize = 512;
 
 /// Who has made a request. Without credentials there is none.
 #[derive(Clone)]
-pub(crate) enum Requester {
+pub enum Requester {
+    /// It has shown a certificate of the cluster.
     Node,
+    /// It has shown a token with this subject.
     Subject(String),
 }
 

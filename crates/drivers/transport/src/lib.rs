@@ -71,7 +71,7 @@ mod tls;
 pub mod websocket;
 mod websocket_frames;
 
-pub use audit::AUDIT_PATH;
+pub use audit::{AUDIT_PATH, Requester};
 pub use buffers::OutputChange;
 pub use clock::Clock;
 pub use connection::Socket;

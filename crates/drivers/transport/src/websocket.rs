@@ -12,6 +12,9 @@ use crate::{ConnectionId, LoggedOnce, Network};
 /// The standard has the answer prove with this that the server knows the protocol.
 const PROOF_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 const HEADERS_MAX: usize = 64;
+/// A browser sends these with a page's request for a WebSocket, and the page cannot prevent that.
+const BROWSERS_HEADERS: [&str; 5] =
+    ["user-agent", "accept-language", "cache-control", "pragma", "sec-websocket-extensions"];
 
 /// What a port serves over WebSocket, and to which pages.
 #[derive(Clone, Debug)]
@@ -67,8 +70,12 @@ impl Terms {
             let is_listed = self.origins.iter().any(|own| own == "*" || own.eq_ignore_ascii_case(origin));
             // Some libraries name the server as their origin. So would a page that has pointed its own name here, but no page
             // can change its browser's agent.
-            let is_library = !all("user-agent").any(|agent| agent.starts_with("Mozilla/"))
+            let is_own_origin = !all("user-agent").any(|agent| agent.starts_with("Mozilla/"))
                 && all("host").next() == origin.split_once("://").map(|(_, authority)| authority);
+            // A proxy may have changed the host, or even the agent. But it does not remove all that a browser adds.
+            let is_bare =
+                origin.contains("://") && BROWSERS_HEADERS.iter().all(|name| all(name).next().is_none());
+            let is_library = is_own_origin || is_bare;
             if !(is_listed || is_library) {
                 static REFUSED: LoggedOnce = LoggedOnce::new();
                 let reason =
@@ -133,6 +140,15 @@ mod tests {
             matches!(switch, Some(Answer::Switch(text)) if text.contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo="))
         );
         assert!(matches!(answer(&format!("{REQUEST}\r\n").replace(", mqtt", "")), Some(Answer::Refusal(_))));
+    }
+
+    #[test]
+    fn a_library_gets_in_behind_a_proxy_that_changes_the_host_and_a_page_does_not() {
+        let request = format!("{REQUEST}Origin: https://proxy.example\r\n");
+        assert!(matches!(answer(&format!("{request}\r\n")), Some(Answer::Switch(_))));
+        for name in BROWSERS_HEADERS {
+            assert!(matches!(answer(&format!("{request}{name}: any\r\n\r\n")), Some(Answer::Refusal(_))));
+        }
     }
 
     #[test]

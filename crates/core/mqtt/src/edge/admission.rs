@@ -12,6 +12,8 @@ use lane::ClientId;
 use ledger::Time;
 use smol_str::SmolStr;
 
+use crate::retry::PATIENCE_IN_A_QUEUE;
+
 /// How many connections a gate lets be under way: at least, at first and at most. At a tenth of a second for each, the most
 /// is as many as a lane can serve.
 const PLACES_MIN: usize = 32;
@@ -108,7 +110,7 @@ impl Admission {
             }
             while let Some(oldest) = waiting.first_entry() {
                 let (client, since) = *oldest.get();
-                if need == Need::Session && now - since > SESSION_WAIT_MAX {
+                if now - since > if need == Need::Session { SESSION_WAIT_MAX } else { PATIENCE_IN_A_QUEUE } {
                     outcomes.push(Outcome::TurnedAway(client));
                 } else if placed.len() < *places {
                     placed.insert(*oldest.key(), now);

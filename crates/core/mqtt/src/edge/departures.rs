@@ -12,7 +12,6 @@ use super::ids::{LinkIndex, LinkNumber, LinkSet};
 use super::link::{Link, Predecessor, Stage};
 use super::links::Links;
 use super::socket::Cx;
-use crate::home::TOPICS_MAX;
 use crate::names::root_of;
 
 /// The places that a packet needs.
@@ -24,7 +23,7 @@ pub struct Demand {
 
 impl Links {
     pub fn is_full(&self) -> bool {
-        self.all.len() == TOPICS_MAX
+        self.all.len() >= self.places
     }
 
     /// The index of the link that has been unused for longest, among those with which nothing would be lost.
@@ -48,7 +47,7 @@ impl Links {
         for name in names {
             match self.find(name) {
                 Some(index) => _ = named.insert(index),
-                None if others.len() < TOPICS_MAX => _ = others.insert(root_of(name, self.me.levels)),
+                None if others.len() < self.places => _ = others.insert(root_of(name, self.me.levels)),
                 None => {}
             }
         }
@@ -59,7 +58,8 @@ impl Links {
     /// Whether too few places are free for it, and another is about to be, if the device goes on answering.
     pub fn awaits_places(&self, demand: &Demand) -> bool {
         let unnamed = self.indexes().filter(|&index| !demand.named.contains(index)).map(|index| &self[index]);
-        let free = TOPICS_MAX - self.all.len() + unnamed.clone().filter(|link| link.is_left()).count();
+        let free = self.places.saturating_sub(self.all.len())
+            + unnamed.clone().filter(|link| link.is_left()).count();
         free < demand.others && unnamed.clone().any(Link::will_be_left)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lane::ClientId;
+use lane::{ClientId, Tuning};
 use ledger::Time;
 use mqtt_proto::QosPid;
 use mqtt_proto::v5::{
@@ -16,11 +16,28 @@ use super::link::Identity;
 use super::links::Links;
 use super::publishing::{ALIASES_MAX, Publishing, RECEIVE_MAX};
 use super::socket::{Cx, Refusal, Socket};
+use crate::home::TOPICS_MAX;
 use crate::names::{NAME_BYTES_MAX, namespace_of, session_name};
 use crate::packets::{PACKET_BYTES_MAX, Version};
 
 /// About what a connection takes in its lane, beside its links and its messages.
 const CONNECTION_BYTES: usize = 768;
+
+/// What all of a lane's connections are held to.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    message_bytes_max: usize,
+    places: usize,
+}
+
+impl Limits {
+    pub fn of(tuning: &Tuning) -> Self {
+        Self {
+            message_bytes_max: tuning.message_bytes_max,
+            places: TOPICS_MAX.min(tuning.session_topics_max.into()),
+        }
+    }
+}
 
 /// A connection that is to be given its session.
 pub struct Applicant {
@@ -90,7 +107,7 @@ impl Applicant {
         connect: Connect,
         pass: Option<Pass>,
         age: Age,
-        message_bytes_max: usize,
+        Limits { message_bytes_max, places }: Limits,
         cx: &mut Cx,
     ) -> Result<Self, Refusal> {
         let Connect { clean_start: is_clean, keep_alive, properties, client_id, last_will, username, .. } =
@@ -144,7 +161,8 @@ impl Applicant {
             receive_max: properties.receive_max.unwrap_or(u16::MAX),
             doubted_home: None,
         };
-        let links = Links { socket, me, pass: pass.map(Box::new), all: Default::default(), uses: 0, kept };
+        let links =
+            Links { socket, me, pass: pass.map(Box::new), all: Default::default(), places, uses: 0, kept };
         links.check_namespace(cx)?;
         let publishing = Publishing::new(message_bytes_max, elastic.charge(0));
         let terms = Terms {

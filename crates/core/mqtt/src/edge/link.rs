@@ -68,6 +68,8 @@ pub struct Link {
     /// The guest that it has last been admitted as.
     pub guest: Option<GuestNumber>,
     joining: Retry,
+    /// See [`Self::stand_aside`].
+    aside_until: Option<Time>,
     /// When its topic has last said that a question waits its turn.
     pub queued_at: Time,
     /// Whether the token has been found to allow publishing here.
@@ -181,6 +183,8 @@ impl Run {
 
 /// A run that has failed is begun again after this long, since the next may fail at once too.
 const RESTART_AFTER: Duration = Duration::from_millis(50);
+/// No question is repeated less often, so it asks at once when it has its next place.
+const ASIDE: Duration = Duration::from_secs(1);
 /// A packet waits this long for the last deliveries at level 2 of a topic whose place it needs. The device's answers to those
 /// may lie behind that packet.
 const FINISHING_MAX: Duration = Duration::from_secs(10);
@@ -199,6 +203,7 @@ impl Link {
             stage,
             guest: None,
             joining: Retry::default(),
+            aside_until: None,
             queued_at: Time::default(),
             may_publish: false,
             awaits_will: false,
@@ -297,6 +302,7 @@ impl Link {
     pub fn enter(&mut self, stage: Stage) {
         self.stage = stage;
         self.joining.end();
+        self.aside_until = None;
         self.sent = self.settled;
     }
 
@@ -424,6 +430,21 @@ impl Link {
                 !self.queue.is_empty() || (self.is_changing() && !is_copying)
             }
         }
+    }
+
+    /// Its topic cannot be made without etcd. It gives [its place](super::admission) to those whose topics exist, and
+    /// later queues again.
+    pub fn stand_aside(&mut self, now: Time) {
+        self.aside_until = Some(now + ASIDE);
+    }
+
+    pub fn step_forward_if_due(&mut self, now: Time) {
+        self.aside_until.take_if(|until| *until <= now);
+    }
+
+    #[inline]
+    pub fn needs_place(&self) -> bool {
+        self.must_join() && self.aside_until.is_none()
     }
 
     /// Whether it waits for nothing, and has nothing to say.

@@ -23,6 +23,8 @@ pub struct Links {
     pub pass: Option<Box<Pass>>,
     /// A vehicle has one, which then lies in its connection's memory.
     pub all: SmallVec<[Link; 1]>,
+    /// How many there may be.
+    pub places: usize,
     /// How often any has been used.
     pub uses: u64,
     /// What the connection keeps, beside its messages.

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lane::traffic::Work;
-use lane::{ClientId, ClientTable, Sweep};
+use lane::{ClientId, ClientTable, Sweep, Tuning};
 use ledger::Time;
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use security::{Examined, TokenKeys};
@@ -33,7 +33,7 @@ use self::admission::{Admission, Outcome, Ticket};
 use self::closings::Closings;
 use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
-use self::handshake::{Age, Applicant};
+use self::handshake::{Age, Applicant, Limits};
 use self::hold::Doubt;
 use self::moves::Moves;
 use self::socket::Socket;
@@ -75,7 +75,7 @@ pub struct Edges {
     /// Present if clients must show tokens, and then also the keys by which the present sweep checks those.
     pub key_source: Option<Arc<KeySource>>,
     keys: Option<Arc<TokenKeys>>,
-    message_bytes_max: usize,
+    limits: Limits,
     closings: Closings,
 }
 
@@ -105,7 +105,7 @@ struct Seat {
 }
 
 impl Edges {
-    pub fn new(message_bytes_max: usize, key_source: Option<KeySource>) -> Self {
+    pub fn new(tuning: &Tuning, key_source: Option<KeySource>) -> Self {
         Self {
             open: ClientTable::default(),
             closing: BTreeMap::new(),
@@ -123,7 +123,7 @@ impl Edges {
             doubt: Doubt::default(),
             key_source: key_source.map(Arc::new),
             keys: None,
-            message_bytes_max,
+            limits: Limits::of(tuning),
             closings: Closings::default(),
         }
     }
@@ -226,7 +226,7 @@ impl Edges {
         let age = seat.age.unwrap_or(Age(Duration::ZERO, cx.lane.driver_time()));
         let applicant = pass
             .transpose()
-            .and_then(|pass| Applicant::new(socket, connect, pass, age, self.message_bytes_max, cx))
+            .and_then(|pass| Applicant::new(socket, connect, pass, age, self.limits, cx))
             .inspect_err(|refusal| for_refusal.refuse(refusal, false, cx.driver))?;
         seat.connection = Some(Box::new(Connection::new(applicant, deliveries, cx.lane.now().time)));
         self.stir(client);

@@ -173,7 +173,8 @@ impl Socket {
         fits.then(|| refusal.reason.as_str().into())
     }
 
-    /// Sends the last packet of a connection, which is a `CONNACK` unless it has had one.
+    /// Sends the last packet of a connection, which is a `CONNACK` unless it has had one. Some clients never call again after a
+    /// refusal, so one whose cause will pass is not sent. All call again after a close.
     pub fn refuse(&mut self, refusal: &Refusal, is_connected: bool, driver: &mut dyn Devices) {
         let reason_string = self.words(refusal, 0);
         if is_connected {
@@ -184,6 +185,9 @@ impl Socket {
         } else {
             let code =
                 ConnectReasonCode::from_u8(refusal.code).unwrap_or(ConnectReasonCode::ServerUnavailable);
+            if matches!(code, ConnectReasonCode::ServerUnavailable | ConnectReasonCode::ServerBusy) {
+                return;
+            }
             let properties = v5::ConnackProperties { reason_string, ..Default::default() };
             self.send(v5::Connack { session_present: false, reason_code: code, properties }, driver);
         }

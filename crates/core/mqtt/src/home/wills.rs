@@ -131,6 +131,10 @@ impl Visit<'_, '_> {
     /// A will's guest is about to store it, and must be forgotten when the will's session has ended.
     fn list_topic_of(&mut self, DueWill { birth, will, .. }: &DueWill) {
         let Some(mut saved) = self.load() else { return };
+        // A connection counts the places by the list that it was given, so only it adds to that.
+        if saved.birth == *birth && matches!(saved.presence, Presence::Connected(_)) {
+            return;
+        }
         let before = saved.topics.len() + saved.leaving.len();
         let is_listed = saved.birth == *birth && slot_of(&mut saved, will.topic.clone()).is_ok();
         if !is_listed && !saved.leaving.contains(&will.topic) {

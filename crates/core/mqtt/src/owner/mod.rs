@@ -233,6 +233,9 @@ impl Owner {
                 store.post_when_searched(number, greeting(topic, &asker, (number, epoch), me));
             }
             GuestAsk::Greet => {
+                if returns::compare_history(number, false, store) {
+                    return store.post_when_durable(greeting(topic, &asker, (number, epoch), me));
+                }
                 // An edge is not told of a filter whose subscription has found no room, so that it keeps trying.
                 let guest = store.guest(number).expect("it has just been heard");
                 let filters = guest.filters.iter().map(|(filter, _)| filter);

@@ -9,14 +9,20 @@ use topics::devices::{History, Proof};
 use topics::stored::GuestRecord;
 use topics::{DeviceStore, Held};
 
-/// A guest's device is heard. Notes whether it may have gone on in another history, unless the guest `is_new`.
-pub fn compare_history(number: u64, is_new: bool, store: &mut DeviceStore) {
-    let (history, Some(guest)) = (store.history(), store.guest(number)) else { return };
+/// A guest's device is heard. Notes whether it may have gone on in another history, unless the guest `is_new`. Returns whether
+/// it has saved the present history just now.
+pub fn compare_history(number: u64, is_new: bool, store: &mut DeviceStore) -> bool {
+    let (history, Some(guest)) = (store.history(), store.guest(number)) else { return false };
     if guest.history == Some(history) || (guest.history.is_none() && store.level() < Level::TWO) {
-        return;
+        return false;
     }
     // A cold start has most likely lost nothing, but a skip most likely has. A new message may then equal the held one.
     let has_skipped = guest.history.or(guest.searched).is_some_and(|earlier| earlier.skips != history.skips);
+    // Only the search shows whether an ID's message is gone. The earlier history stays, so this is judged again after it.
+    if has_skipped && guest.awaits_digests() {
+        note_lost_ids(number, store);
+        return false;
+    }
     let doubt = |(&id, held): (&u16, &Held)| match held.proof {
         Some(proof) => GuestRecord::HeldWithProof(id, held.since, Proof { needs_mark: true, ..proof }),
         // Nothing could tell a new message from a resend, and a double is better than a loss.
@@ -30,6 +36,7 @@ pub fn compare_history(number: u64, is_new: bool, store: &mut DeviceStore) {
         probe::reached("devices: a guest returns to another history");
         note_lost_ids(number, store);
     }
+    true
 }
 
 /// The guest's session is in doubt at its `home`. This topic may have been given a forgotten one's packet IDs.

@@ -163,3 +163,26 @@ fn known_vehicles_go_on_publishing_when_new_ones_have_filled_their_namespaces_sh
     let (kept, clean) = (call(&mut rig, 0, true), connected(&mut rig, "clean", 0));
     assert!(publishes(&mut rig, kept, 0) && publishes(&mut rig, clean, 1));
 }
+
+#[test]
+fn a_crowd_whose_topics_cannot_be_made_without_etcd_holds_up_no_device_whose_topic_exists() {
+    const CROWD: usize = 2_000;
+    let mut rig = depot();
+    let first = connected(&mut rig, "first", 0);
+    exchange(&mut rig, first, encode(message(1, "known/gps", 9)));
+    let known = connected(&mut rig, "known", 0);
+    let clients = Vec::from_iter((0..CROWD).map(|number| call(&mut rig, number, false)));
+    (0..8).for_each(|_| rig.tick(None));
+    rig.port.is_catalogue_slow = true;
+    rig.input(Input::Cluster(lane::Input::Change(records::Change::Following(false))));
+    for (number, &client) in clients.iter().enumerate() {
+        read(&mut rig, client, &mut encode(message(1, &format!("vehicle-{number}/gps"), 9)));
+    }
+    rig.tick(None);
+    let answers = exchange(&mut rig, known, encode(message(1, "known/gps", 9)));
+    assert!(matches!(answers[..], [Packet::Puback(_)]), "{answers:?}");
+    rig.input(Input::Cluster(lane::Input::Change(records::Change::Following(true))));
+    rig.port.is_catalogue_slow = false;
+    (0..40).for_each(|_| rig.tick(None));
+    assert_eq!(take_pubacks(&mut rig).len(), CROWD);
+}

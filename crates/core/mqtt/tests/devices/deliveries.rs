@@ -272,8 +272,9 @@ fn retained_messages_that_are_owed_at_an_unsubscribe_do_not_come_at_the_next_sub
 fn no_device_is_admitted_until_the_broker_has_the_time() {
     let mut rig = Rig::new(Tuning::default());
     rig.input(pulsar::Input::Cluster(lane::Input::HasTime(false)));
-    let (_, answers) = resumed(&mut rig, "truck");
-    assert!(matches!(&answers[0], Packet::Connack(it) if it.reason_code as u8 == 0x88), "{answers:?}");
+    let (truck, answers) = resumed(&mut rig, "truck");
+    // Some clients would never call again after a refusal.
+    assert!(answers.is_empty() && !rig.port.open.contains(&truck), "{answers:?}");
     rig.input(pulsar::Input::Cluster(lane::Input::HasTime(true)));
     connected(&mut rig, "truck", 0);
 }

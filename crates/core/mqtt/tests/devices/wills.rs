@@ -151,3 +151,21 @@ fn a_session_that_has_left_a_will_is_charged_for_nothing_once_it_has_ended() {
     let (first, second) = (visit(), visit());
     assert_eq!((first.0, second), (1, (2, first.1)));
 }
+
+#[test]
+fn a_will_that_is_stored_after_its_device_has_returned_takes_none_of_its_places() {
+    let mut rig = crowds::depot();
+    let truck = rig.open_device();
+    exchange(&mut rig, truck, call(false, 3600, 0));
+    rig.port.is_catalogue_slow = true;
+    rig.input(Input::ClientClosed(truck));
+    let (truck, mut answers) = resumed(&mut rig, "truck");
+    answers.extend(exchange(&mut rig, truck, Vec::new()));
+    assert!(matches!(answers[..], [Packet::Connack(_)]), "{answers:?}");
+    rig.port.is_catalogue_slow = false;
+    (0..20).for_each(|_| rig.tick(None));
+    for depot in 0..70 {
+        let answers = exchange(&mut rig, truck, encode(message(1, &format!("depot-{depot}/scans"), 1)));
+        assert!(matches!(answers[..], [Packet::Puback(_)]), "depot {depot}: {answers:?}");
+    }
+}

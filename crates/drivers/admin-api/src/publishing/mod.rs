@@ -86,7 +86,8 @@ async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, mut request:
             answer["schemaVersion"] = version.into();
         }
         // Pulsar answers 200 even so. But a device that looks only at the status would then lose messages.
-        if let Some(failure) = failure {
+        // And one partition's refusal must not hide that another's messages may be stored.
+        if let Some(failure) = failure.filter(|_| status != StatusCode::SERVICE_UNAVAILABLE) {
             status = failure.status;
             answer["reason"] = failure.reason().into();
         }

@@ -28,6 +28,7 @@ pub struct Producer<'a> {
     messages: Vec<&'a Message>,
     /// Each with its sequence ID. They are made once, at the first attach.
     entries: Vec<(u64, Body)>,
+    has_sent: bool,
     /// Those of its first messages.
     pub receipts: Vec<MessageId>,
     pub schema_version: Option<SchemaVersion>,
@@ -88,6 +89,7 @@ impl<'a> Producer<'a> {
             attach,
             messages,
             entries: Vec::new(),
+            has_sent: false,
             receipts: Vec::new(),
             schema_version: None,
             highest_id: None,
@@ -99,6 +101,8 @@ impl<'a> Producer<'a> {
         let (api, topic) = (self.api, self.topic.clone());
         let mut trouble = "the topic's owner did not answer".to_owned();
         let mut standing = self.may_stand().then(|| standing::take(&topic, self.token())).flatten();
+        // Whether an attempt has ended without an answer to what it had sent.
+        let mut is_in_doubt = false;
         let attempts = async {
             loop {
                 let address = match &standing {
@@ -113,13 +117,18 @@ impl<'a> Producer<'a> {
                         Err(Setback::Passing(reason)) => trouble = reason,
                     },
                 }
+                is_in_doubt = self.has_sent && self.receipts.len() < self.messages.len();
                 sleep(RETRY).await;
                 api.check_caller().await?;
             }
         };
-        timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
-            Err(Failure::unavailable(format!("{trouble}; a message without an ID may or may not be stored")))
-        })
+        let trouble = match timeout_at(deadline, attempts).await {
+            // Any other status says that the messages without an ID are not stored.
+            Ok(Err(failure)) if is_in_doubt => failure.reason().to_owned(),
+            Ok(outcome) => return outcome,
+            Err(_) => trouble,
+        };
+        Err(Failure::unavailable(format!("{trouble}; a message without an ID may or may not be stored")))
     }
 
     fn token(&self) -> Option<&'a str> {
@@ -147,6 +156,7 @@ impl<'a> Producer<'a> {
         // A caller that has given up may have sent later messages elsewhere.
         self.api.check_caller().await.map_err(Setback::Final)?;
         self.on_attached(success, link.message_bytes_max).map_err(Setback::Final)?;
+        self.has_sent = true;
         Ok(link.write(&self.unanswered_sends(link.producers)).await?)
     }
 

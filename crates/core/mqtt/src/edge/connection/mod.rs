@@ -346,7 +346,7 @@ impl Connection {
             Phase::Resuming(_) if self.is_deferred => Some(Need::Topic),
             Phase::Applying(_) | Phase::Resuming(_) => Some(Need::Session),
             Phase::Open | Phase::Draining(_) => {
-                self.links.all.iter().any(Link::must_join).then_some(Need::Topic)
+                self.links.all.iter().any(Link::needs_place).then_some(Need::Topic)
             }
             Phase::Closing(_) | Phase::Over => None,
         }
@@ -412,6 +412,7 @@ impl Connection {
             }
         } else if !(self.is_over() || (awaits_place && !self.has_connack())) {
             for index in self.links.indexes() {
+                self.links[index].step_forward_if_due(now);
                 if self.links[index].must_join() && (!may_join || self.links.is_still_listed(index)) {
                     continue;
                 }

@@ -30,8 +30,6 @@ impl Connection {
             (EdgeNews::Closed, Phase::Closing(_)) => self.phase = Phase::Over,
             (_, Phase::Closing(_) | Phase::Over) => {}
             (EdgeNews::Refused(Objection::Superseded), Phase::Applying(_)) => {
-                // A device that is still there calls again after a close, but may give up after a refusal.
-                self.links.socket.mute();
                 let reason = "its session may have had a newer connection";
                 return Err(End::CutShort(Refusal::new(Code::SessionTakenOver, reason)));
             }
@@ -46,7 +44,6 @@ impl Connection {
                     // The first ticket may have won it the session, and its will may have been published since.
                     Some(_) if application.terms.will.is_some() => {
                         probe::reached("devices: a connection may have had its session already");
-                        self.links.socket.mute();
                         let reason = "its session's home has lost track of it; connect again";
                         return Err(End::CutShort(Refusal::new(Code::ServerBusy, reason)));
                     }
@@ -130,6 +127,7 @@ impl Connection {
             (TopicNews::Queued, _) if matches!(self.phase, Phase::Open) => {
                 link.queued_at = cx.lane.now().time
             }
+            (TopicNews::Unknown(0), Stage::Joining) => link.stand_aside(cx.lane.now().time),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
             (TopicNews::Released(releases), _) => self.publishing.on_released(index, releases, links, cx),
             // A topic that cannot be made again must not lock its devices out.

@@ -169,6 +169,11 @@ impl Share {
         self.service.resources.enter(&self.namespace, work).await
     }
 
+    /// Waits until a subject may ask the namespace for more of this work. That takes none of the namespace's room.
+    pub async fn enter_as(&self, subject: &str, work: Work) -> Pass {
+        self.service.resources.enter_as(subject, &self.namespace, work).await
+    }
+
     /// The same store, which begins no write once the work `is_abandoned`. A read may have waited for any time.
     pub fn until(&self, is_abandoned: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self { wanted: Wanted::until(is_abandoned), ..self.clone() }

@@ -14,6 +14,8 @@ use crate::{Client, Membership};
 
 /// How much work may be under way in all, which also bounds what a broker asks of etcd at once.
 const WORK_MAX: usize = 2048;
+/// The same for the requests that subjects have under way, many of which only wait for their bodies.
+const SUBJECTS_WORK_MAX: usize = 8 * WORK_MAX;
 /// The threads that parse schemas and match patterns.
 const WORKERS: usize = 4;
 /// How often etcd is asked how much it holds.
@@ -33,6 +35,8 @@ pub enum Work {
     Lookup,
     /// An administrator's request.
     Request,
+    /// The same by a caller that does not administer the namespace, and must not keep out one that does.
+    Reading,
     /// An administrator's request that another broker has passed on.
     Forwarded,
     /// Messages that come over HTTP.
@@ -64,7 +68,7 @@ impl Work {
             // A frame of names, and a page of the store.
             Self::Listing => 8 << 20,
             // The largest body, or a page of the store, and what is made of it.
-            Self::Request | Self::Forwarded | Self::Publish => 4 << 20,
+            Self::Request | Self::Reading | Self::Forwarded | Self::Publish => 4 << 20,
         }
     }
 }
@@ -74,6 +78,8 @@ pub struct Resources {
     pub runtime: Handle,
     pub limits: Limits,
     work: Gate<(SmolStr, Work)>,
+    /// It is smaller by a quarter, so that no subject has all of a namespace's share.
+    subjects: Gate<(SmolStr, Work, SmolStr)>,
     /// It has no bytes to share, so each namespace has one worker at a time.
     workers: Gate<SmolStr>,
     /// Under whose name and lease the watchers are counted. It is empty until the broker has joined.
@@ -89,6 +95,7 @@ impl Resources {
             runtime: Handle::current(),
             limits,
             work: Gate::new(limits.work_bytes, WORK_MAX),
+            subjects: Gate::new(limits.work_bytes / 4 * 3, SUBJECTS_WORK_MAX),
             workers: Gate::new(0, WORKERS),
             broker: OnceLock::new(),
             is_crowded: AtomicBool::new(false),
@@ -97,6 +104,10 @@ impl Resources {
 
     pub async fn enter(&self, namespace: &SmolStr, work: Work) -> Pass {
         self.work.enter((namespace.clone(), work), work.bytes()).await
+    }
+
+    pub async fn enter_as(&self, subject: &str, namespace: &SmolStr, work: Work) -> Pass {
+        self.subjects.enter((namespace.clone(), work, subject.into()), work.bytes()).await
     }
 
     pub async fn compute<T: Send + 'static>(
