@@ -6,6 +6,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - ["Keep for an hour, size 0" kept nothing](retention-of-size-zero.md)
 - [90,000 subscriptions stalled a lane until it lost its shards](subscriptions-stalled-a-lane.md)
 - [A 404 rested on a deletion that no node had saved](a-404-rested-on-an-unsaved-deletion.md)
+- [A backlog in one request of Kafka's was never taken](a-backlog-in-one-request-was-never-taken.md)
 - [A backlog kept the read budget to its end](a-backlog-kept-the-read-budget.md)
 - [A backlog limit deleted messages that the retention had promised to keep](backlog-limit-deleted-acked-messages.md)
 - [A backlog limit dropped messages before it was reached](a-limit-dropped-on-estimates.md)

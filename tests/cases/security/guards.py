@@ -9,6 +9,7 @@ import struct
 import time
 from pathlib import Path
 
+import harness
 import wire
 from harness import require
 from secured import HOST, Cluster, crc_of, wait_until
@@ -233,4 +234,16 @@ def kafkas_strangers_are_bounded(_folder):
     return not stay, f"these were let be: {stay}"
 
 
-CASES = [clients_write_no_letters, every_call_needs_its_right, kafkas_admin_is_audited, kafkas_strangers_are_bounded]
+def kafkas_first_request_may_be_large(folder):
+    """Without tokens a caller's first request may be a produce. A list of proxies must not make that a stranger's."""
+    with harness.Cluster(folder, 7000, 'broker:proxies=["192.0.2.1"]', shards=1) as cluster:
+        cluster.up()
+        request = struct.pack(">hhih", 0, 3, 1, -1) + b"\xff\xff\0\1" + ints(1000, 1) + text("scans") + ints(1, 0, 2_000_000) + bytes(2_000_000)
+        with socket.create_connection((HOST, int(cluster.url.rsplit(":", 1)[1])), 60) as link:
+            with contextlib.suppress(ConnectionError):
+                link.sendall(ints(len(request)) + request)
+                return bool(link.recv(4)), "the connection is closed"
+    return False, "the connection is reset"
+
+
+CASES = [clients_write_no_letters, every_call_needs_its_right, kafkas_admin_is_audited, kafkas_first_request_may_be_large, kafkas_strangers_are_bounded]

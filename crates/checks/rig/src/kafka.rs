@@ -197,6 +197,36 @@ impl Caller {
         )
     }
 
+    /// Sends a request in reads of this size, for as long as the lane takes them. Returns the most that it has left unread.
+    pub fn stream<R: Request>(&mut self, rig: &mut Rig, request: &R, read_bytes: usize) -> usize {
+        self.last_correlation += 1;
+        self.unanswered.push_back(self.last_correlation);
+        self.stream_bytes(rig, &frame(self.last_correlation, request), read_bytes)
+    }
+
+    /// The same for any bytes. A connection that has sent malformed ones is closed.
+    pub fn stream_bytes(&self, rig: &mut Rig, bytes: &[u8], read_bytes: usize) -> usize {
+        let (mut unread, mut most) = (0..read_bytes.min(bytes.len()), 0);
+        while unread.start < bytes.len() && rig.port.open.contains(&self.client) {
+            rig.port.traffic().begin_turn(rig.now.time);
+            let mut slice =
+                rig.port.traffic().begin_read(self.client, rig.now.time).expect("a turn has just begun");
+            match rig.server.read(rig.now, &mut slice, &bytes[unread.clone()], &mut rig.port) {
+                Decoded::Frame(Step::Throttled, _) => rig.tick(None),
+                Decoded::Frame(_, length) => unread.start += length,
+                Decoded::Partial(_) if unread.end == bytes.len() => break,
+                Decoded::Partial(_) => unread.end = bytes.len().min(unread.end + read_bytes),
+                Decoded::Malformed(_) => {
+                    rig.port.open.remove(&self.client);
+                    rig.input(Input::ClientClosed(self.client));
+                }
+            }
+            most = most.max(unread.len());
+            rig.flush();
+        }
+        most
+    }
+
     /// Sends a request, and flushes the lane. Storage answers nothing meanwhile.
     pub fn tell<R: Request>(&mut self, rig: &mut Rig, request: &R) {
         self.last_correlation += 1;

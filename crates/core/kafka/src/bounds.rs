@@ -41,8 +41,9 @@ pub fn check<T: Bounded>(mut request: T) -> Result<T, String> {
     Ok(request)
 }
 
-fn of_topic(name: &str, partitions: usize) -> usize {
-    1 + partitions * (1 + name.len() / NAME_BYTES)
+/// How many items a topic with so many partitions counts as.
+pub fn of_topic(name: &str, partitions: usize) -> usize {
+    (1 + partitions) * (1 + name.len() / NAME_BYTES)
 }
 
 /// Keeps the first of each topic's partitions. `split` gives a partition's index, and what is wished of it.

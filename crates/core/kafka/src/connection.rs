@@ -18,6 +18,7 @@ use crate::context::{Cx, Order};
 use crate::frame::Frame;
 use crate::homes::Homes;
 use crate::mailbox::Mailbox;
+use crate::pieces::Progress;
 use crate::session::Session;
 
 /// A connection is left unread while so many calls wait, or while they take so many bytes.
@@ -79,6 +80,8 @@ pub struct Connection {
     heard_at: Time,
     /// Whether it has been left unread.
     is_held: bool,
+    /// The produce that it is in the middle of, if that is read in pieces.
+    pub unfinished: Option<Box<Progress>>,
     /// When it must next be looked after.
     pub wake_at: Time,
 }
@@ -96,6 +99,7 @@ impl Connection {
             charges: None,
             heard_at: now,
             is_held: false,
+            unfinished: None,
             wake_at: Time::NEVER,
         }
     }
@@ -103,6 +107,7 @@ impl Connection {
     /// Takes a request. The error says why the connection must be closed.
     pub fn on_frame(&mut self, frame: Frame, terms: &Terms, cx: &mut Cx) -> Result<(), String> {
         self.heard_at = cx.now();
+        self.unfinished = frame.piece().and_then(|piece| piece.rest.clone()).map(Box::new);
         let login = &mut self.session.login;
         let key = if login.awaits_bare_token { ApiKey::SaslAuthenticate } else { frame.call()? };
         let is_of_login =
@@ -205,7 +210,8 @@ impl Connection {
             Some(Waiting { turn: Turn::Begun(call), .. }) => call.gathered_bytes(),
             _ => 0,
         };
-        let all = self.waiting_bytes + gathered + unsent;
+        let of_pieces = self.unfinished.as_ref().map_or(0, |progress| CALL_BYTES * progress.items);
+        let all = self.waiting_bytes + gathered + of_pieces + unsent;
         charges.for_readers.set(readers);
         charges.for_calls.set(all);
         // Records flow more slowly while memory is short. Nothing but the end of a connection would stop the rest from growing.

@@ -7,9 +7,10 @@ use lane::Decoded;
 use lane::traffic::Work;
 
 use crate::bounds::{self, Bounded};
+use crate::pieces::{Piece, REQUEST_BYTES_MAX};
 
-/// The largest frame. It is what a lane's buffers are made for.
-const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
+/// The largest frame that is read whole. It is what a lane's buffers are made for.
+pub const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
 /// The largest that is no produce. Decoding takes up to about fifty times a frame's size, for a moment.
 const CONTROL_BYTES_MAX: usize = 2 << 20;
 /// A key, a version, a correlation ID and the length of the client's name.
@@ -54,11 +55,13 @@ pub fn is_request(bytes: &[u8]) -> bool {
         [0, high, middle, low, 0, key @ ..=127, 0, version @ ..=31, ..] => {
             (key > 0 || version <= 8) && (key, high, middle, low) != (0, 0, 0, version + 4)
         }
+        // Only a produce is that large.
+        [1..=6, _, _, _, 0, 0, 0, ..=8, ..] => true,
         _ => false,
     }
 }
 
-/// One request, whose body has not been decoded.
+/// One request, whose body has not been decoded, or a piece of one.
 #[derive(Debug)]
 pub struct Frame {
     /// All that follows its size.
@@ -68,6 +71,7 @@ pub struct Frame {
     head: Head,
     client: Bytes,
     body: Bytes,
+    piece: Option<Box<Piece>>,
 }
 
 /// What an answer must know of its request.
@@ -85,23 +89,40 @@ impl Frame {
         };
         let (size, key) =
             (u32::from_be_bytes([a, b, c, d]) as usize, i16::from_be_bytes([key_high, key_low]));
-        let size_max = if key == ApiKey::Produce as i16 { FRAME_BYTES_MAX - 4 } else { CONTROL_BYTES_MAX };
+        let size_max = if key == ApiKey::Produce as i16 { REQUEST_BYTES_MAX } else { CONTROL_BYTES_MAX };
         if !(2..=size_max).contains(&size) {
             return Decoded::Malformed(format!(
                 "a request of {size} bytes has come, and {size_max} is the most"
             ));
         }
+        if 4 + size > FRAME_BYTES_MAX {
+            return Self::of_piece(Piece::first(bytes, size));
+        }
         let Some(whole) = bytes.get(4..4 + size) else { return Decoded::Partial(Some(4 + size)) };
         let whole = Bytes::copy_from_slice(whole);
         // Only its connection knows whether it is to be a bare token.
-        let frame = Self::with_header(&whole).unwrap_or_else(|| Self {
-            whole,
-            key: -1,
-            head: Head { version: 0, correlation: 0 },
-            client: Bytes::new(),
-            body: Bytes::new(),
-        });
+        let frame =
+            Self::with_header(&whole).unwrap_or_else(|| Self { whole, ..Self::empty(-1, Head::new(0, 0)) });
         Decoded::Frame(frame, 4 + size)
+    }
+
+    pub(crate) fn of_piece(piece: Decoded<Piece>) -> Decoded<Self> {
+        match piece {
+            Decoded::Frame(piece, length) => {
+                let empty = Self::empty(ApiKey::Produce as i16, piece.head);
+                Decoded::Frame(Self { piece: Some(piece.into()), ..empty }, length)
+            }
+            Decoded::Partial(needed) => Decoded::Partial(needed),
+            Decoded::Malformed(reason) => Decoded::Malformed(reason),
+        }
+    }
+
+    fn empty(key: i16, head: Head) -> Self {
+        Self { whole: Bytes::new(), key, head, client: Bytes::new(), body: Bytes::new(), piece: None }
+    }
+
+    pub(crate) fn piece(&self) -> Option<&Piece> {
+        self.piece.as_deref()
     }
 
     fn with_header(whole: &Bytes) -> Option<Self> {
@@ -115,6 +136,7 @@ impl Frame {
             head,
             client: whole.slice(HEADER_BYTES..end),
             body: whole.slice(end..),
+            piece: None,
         })
     }
 
@@ -164,6 +186,10 @@ impl Frame {
 }
 
 impl Head {
+    pub(crate) fn new(version: i16, correlation: i32) -> Self {
+        Self { version, correlation }
+    }
+
     /// The same request, to be answered in another version.
     pub fn in_version(self, version: i16) -> Self {
         Self { version, ..self }
@@ -200,7 +226,7 @@ mod tests {
 
     #[test]
     fn a_produce_of_any_size_is_taken_for_a_request() {
-        for size in HEADER_BYTES as u32 + 3..FRAME_BYTES_MAX as u32 {
+        for size in (HEADER_BYTES as u32 + 3..6 << 20).chain([REQUEST_BYTES_MAX as u32]) {
             let [a, b, c, d] = size.to_be_bytes();
             assert!(is_request(&[a, b, c, d, 0, 0, 0, 8]), "{size}");
         }
@@ -210,6 +236,6 @@ mod tests {
     fn a_frame_that_is_too_large_is_refused_by_its_first_bytes() {
         assert!(matches!(Frame::split(&[0, 0x30, 0, 0, 0, 3]), Decoded::Malformed(_)));
         assert!(matches!(Frame::split(&[0, 0x30, 0, 0, 0, 0]), Decoded::Partial(Some(0x30_0004))));
-        assert!(matches!(Frame::split(&[0, 0x60, 0, 0, 0, 0]), Decoded::Malformed(_)));
+        assert!(matches!(Frame::split(&[6, 0x60, 0, 0, 0, 0]), Decoded::Malformed(_)));
     }
 }

@@ -9,7 +9,7 @@
 //! - `session.rs` is what a connection's calls share: `login.rs`, each `reader.rs` and each `publisher.rs`.
 //! - `mailbox.rs` takes what the lane says, and `context.rs` what is to be said to it.
 //! - `batches/` converts between Kafka's records and entries.
-//! - `bounds.rs` says what one request may ask for.
+//! - `bounds.rs` says what one request may ask for, and `pieces.rs` reads a produce that is too large to be held.
 //! - `frame.rs`, `brokers.rs`, `names.rs`, `fault.rs` and `port.rs` are plain values.
 
 #![warn(missing_docs)]
@@ -30,6 +30,7 @@ mod login;
 mod mailbox;
 mod names;
 mod oldest_batch;
+mod pieces;
 mod port;
 mod publisher;
 mod reader;

@@ -16,6 +16,7 @@ use crate::context::{Agenda, Cx, Order};
 use crate::frame::{Frame, is_request};
 use crate::homes::Homes;
 use crate::mailbox::{Mailbox, Wire};
+use crate::pieces::Piece;
 use crate::port::{KeySource, Sockets};
 
 /// How often it looks at tokens, at what is no longer used, and for homes that it has taken over.
@@ -167,6 +168,13 @@ impl Sessions for Kafka {
 
     fn decode(bytes: &[u8]) -> Decoded<Frame> {
         Frame::split(bytes)
+    }
+
+    fn decode_for(&self, client: ClientId, bytes: &[u8]) -> Decoded<Frame> {
+        match self.connections.get(&client).and_then(|connection| connection.unfinished.as_ref()) {
+            Some(progress) => Frame::of_piece(Piece::next(bytes, progress)),
+            None => Frame::split(bytes),
+        }
     }
 
     fn work_of(frame: &Frame) -> Work {

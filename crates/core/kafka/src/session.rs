@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kafka_protocol::messages::produce_response::TopicProduceResponse;
 use lane::ClientId;
 use ledger::ClusterId;
 use records::catalogue::Answer;
@@ -36,6 +37,8 @@ pub struct Session {
     publishers: BTreeMap<u64, (Publisher, Partition)>,
     publisher_ids: BTreeMap<Partition, u64>,
     pub outcomes: Outcomes,
+    /// The answers to the earlier pieces of a produce.
+    pub answered_pieces: Vec<TopicProduceResponse>,
     /// What has come for the first call, by the numbers of its questions.
     pub answers: BTreeMap<u64, Option<Answer>>,
     pub confirmations: BTreeMap<u64, bool>,
@@ -55,6 +58,7 @@ impl Session {
             publishers: BTreeMap::new(),
             publisher_ids: BTreeMap::new(),
             outcomes: Outcomes::new(),
+            answered_pieces: Vec::new(),
             answers: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             admin_answers: BTreeMap::new(),

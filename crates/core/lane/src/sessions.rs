@@ -23,6 +23,12 @@ pub trait Sessions {
     /// Decodes the first frame of `bytes`.
     fn decode(bytes: &[u8]) -> Decoded<Self::Frame>;
 
+    /// The same for this connection, which may be in the middle of a request that is read in pieces.
+    #[inline(always)]
+    fn decode_for(&self, _: ClientId, bytes: &[u8]) -> Decoded<Self::Frame> {
+        Self::decode(bytes)
+    }
+
     /// What pacing and admission need to know of a frame.
     fn work_of(frame: &Self::Frame) -> Work;
 

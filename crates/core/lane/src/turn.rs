@@ -162,7 +162,7 @@ fn read<S: Speaks<D>, D: Driver>(
     bytes: &[u8],
     lent: &mut Lent<impl Others<D>, D>,
 ) -> Decoded<Step> {
-    match S::decode(bytes) {
+    match sessions.decode_for(slice.client(), bytes) {
         Decoded::Frame(frame, length) => {
             Decoded::Frame(take(sessions, now, slice, S::work_of(&frame), |_| frame, lent), length)
         }

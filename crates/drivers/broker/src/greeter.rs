@@ -96,6 +96,8 @@ impl Greeter {
             }
             // What is no first packet of the port's protocol is for the lane to make sense of.
             let token = match port {
+                // It is no login, and may be as large as the lane takes.
+                Port::Lane(_) if kafka::is_request(bytes) => None,
                 Port::Lane(_) => match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {
                     Ok(None) => return 0,
                     Ok(Some((frame, _))) => {

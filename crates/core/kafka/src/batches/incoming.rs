@@ -137,7 +137,7 @@ impl Incoming {
     }
 }
 
-fn too_large() -> Fault {
+pub(crate) fn too_large() -> Fault {
     Fault::new(Code::MessageTooLarge, "the batch is too large; lower `batch.size`")
 }
 

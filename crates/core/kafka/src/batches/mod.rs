@@ -6,6 +6,7 @@ mod outgoing;
 mod varint;
 
 pub use self::incoming::Incoming;
+pub(crate) use self::incoming::too_large;
 pub use self::outgoing::{Outgoing, Record};
 
 const MAGIC: u8 = 2;

@@ -9,12 +9,13 @@ use kafka_protocol::messages::{
 };
 use ledger::Time;
 
-use crate::batches::Incoming;
+use crate::batches::{Incoming, too_large};
 use crate::call::{Call, Reply};
 use crate::context::Cx;
 use crate::fault::{Fault, code_of};
 use crate::frame::{Frame, Head};
 use crate::homes::Homes;
+use crate::pieces::Piece;
 use crate::session::Session;
 
 /// What all the batches of one request may take once they are decompressed.
@@ -31,6 +32,8 @@ enum Batch {
 pub struct Produce {
     head: Head,
     wants_answer: bool,
+    /// Whether it is a piece of a request, and not the last.
+    is_continued: bool,
     topics: Vec<(TopicName, Vec<(i32, Batch)>)>,
     bytes: usize,
     deadline: Time,
@@ -44,7 +47,9 @@ impl Produce {
         session: &mut Session,
         cx: &mut Cx,
     ) -> Result<Self, String> {
-        let request: ProduceRequest = frame.decode()?;
+        let piece = frame.piece();
+        let request: ProduceRequest =
+            piece.map_or_else(|| frame.decode(), |piece| Ok(piece.request.clone()))?;
         let (mut room, mut bytes) = (UNPACKED_BYTES_MAX, 0);
         let mut send = |name: &str, index, records: &[u8]| {
             if !(-1..=1).contains(&request.acks) {
@@ -53,8 +58,11 @@ impl Produce {
             let partition = (name.into(), index);
             // Converting takes time, which a client without the right must not be given.
             session.check_producer(&partition, cx)?;
-            let batch = Incoming::convert(records, &mut room, message_bytes_max)
-                .inspect_err(|_| session.on_unsent_batch(&partition))?;
+            let batch = match piece {
+                Some(Piece { is_too_large: true, .. }) => Err(too_large()),
+                _ => Incoming::convert(records, &mut room, message_bytes_max),
+            };
+            let batch = batch.inspect_err(|_| session.on_unsent_batch(&partition))?;
             if !batch.is_idempotent() {
                 cx.sockets.count_unprotected(batch.count().into());
             }
@@ -73,7 +81,15 @@ impl Produce {
         let batches = topics.iter().map(|(_, batches)| 1 + batches.len()).sum::<usize>();
         let patience = Duration::from_millis(request.timeout_ms.max(0) as u64).clamp(PATIENCE.0, PATIENCE.1);
         let (head, bytes) = (frame.head(), bytes + batches * size_of::<(TopicName, Batch)>());
-        Ok(Self { head, wants_answer: request.acks != 0, topics, bytes, deadline: cx.now() + patience })
+        let is_continued = piece.is_some_and(|piece| piece.rest.is_some());
+        Ok(Self {
+            head,
+            wants_answer: request.acks != 0,
+            is_continued,
+            topics,
+            bytes,
+            deadline: cx.now() + patience,
+        })
     }
 
     /// What it takes until it is answered.
@@ -111,9 +127,18 @@ impl Call for Produce {
             });
             TopicProduceResponse::default().with_name(name.clone()).with_partition_responses(each.collect())
         });
-        let answer = ProduceResponse::default().with_responses(topics.collect());
-        Some(if self.wants_answer {
-            self.head.answer(&answer).into()
+        let mut answers = std::mem::take(&mut session.answered_pieces);
+        for topic in topics {
+            match answers.last_mut().filter(|last| last.name == topic.name) {
+                Some(last) => last.partition_responses.extend(topic.partition_responses),
+                None => answers.push(topic),
+            }
+        }
+        Some(if self.wants_answer && self.is_continued {
+            session.answered_pieces = answers;
+            Reply::default()
+        } else if self.wants_answer {
+            self.head.answer(&ProduceResponse::default().with_responses(answers)).into()
         } else {
             // As in Kafka, that is the only way to make such a producer ask for metadata.
             let farewell =

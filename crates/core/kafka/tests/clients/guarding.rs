@@ -225,3 +225,48 @@ fn large_requests_of_one_holder_are_begun_in_different_turns() {
     assert!(caller.heard::<MetadataRequest>(&mut rig).is_some() && caller.next_frame(&mut rig).is_none());
     caller.hear::<MetadataRequest>(&mut rig);
 }
+
+#[test]
+fn a_produce_that_is_larger_than_the_buffers_is_read_a_batch_at_a_time() {
+    let (mut rig, mut caller) = begin();
+    let noise = |size: u64| {
+        (0..size / 8).flat_map(|it| siphasher::sip::SipHasher13::new().hash(&it.to_le_bytes()).to_le_bytes())
+    };
+    let partition =
+        |size| kafka::produce(TOPIC, kafka::batch(-1, 0, [noise(size).collect()])).topic_data.remove(0);
+    let (small, large) = (partition(1 << 20), partition(6 << 20));
+    let mut request = kafka::produce(TOPIC, Bytes::new());
+    request.topic_data = vec![
+        small.clone(),
+        large.clone(),
+        small.clone().with_name(text("no/name").into()),
+        small.clone(),
+        large,
+    ];
+    request.topic_data[3].partition_data = vec![small.partition_data[0].clone(); 40];
+
+    assert!(caller.stream(&mut rig, &request, 99_999) < 2 << 20);
+    let topics = caller.hear::<ProduceRequest>(&mut rig).responses;
+    let told = topics
+        .iter()
+        .flat_map(|topic| topic.partition_responses.iter().map(|it| (it.error_code, it.base_offset)));
+    let (too_large, invalid) = ((Code::MessageTooLarge.code(), -1), (Code::InvalidTopicException.code(), -1));
+    let expected =
+        [(0, 0), too_large, invalid].into_iter().chain((1..=40).map(|offset| (0, offset))).chain([too_large]);
+    assert_eq!(Vec::from_iter(told), Vec::from_iter(expected));
+    assert_eq!(receipt(caller.ask(&mut rig, &batch(7, 0..1))), (0, 41));
+}
+
+#[test]
+fn a_large_produce_whose_size_is_wrong_closes_its_connection() {
+    let request = kafka::frame(1, &kafka::produce(TOPIC, vec![0; 6 << 20].into()));
+    for claimed in [request.len() - 5, request.len() - 3] {
+        let (mut rig, caller) = begin();
+        caller.stream_bytes(
+            &mut rig,
+            &[&(claimed as u32).to_be_bytes(), &request[4..], &[0]].concat(),
+            1 << 18,
+        );
+        assert!(!rig.port.open.contains(&caller.client));
+    }
+}
