@@ -239,11 +239,11 @@ def kafkas_first_request_may_be_large(folder):
     with harness.Cluster(folder, 7000, 'broker:proxies=["192.0.2.1"]', shards=1) as cluster:
         cluster.up()
         request = struct.pack(">hhih", 0, 3, 1, -1) + b"\xff\xff\0\1" + ints(1000, 1) + text("scans") + ints(1, 0, 2_000_000) + bytes(2_000_000)
-        with socket.create_connection((HOST, int(cluster.url.rsplit(":", 1)[1])), 60) as link:
-            with contextlib.suppress(ConnectionError):
-                link.sendall(ints(len(request)) + request)
-                return bool(link.recv(4)), "the connection is closed"
-    return False, "the connection is reset"
+        port, answer = int(cluster.url.rsplit(":", 1)[1]), b""
+        with socket.create_connection((HOST, port), 60) as link, contextlib.suppress(ConnectionError):
+            link.sendall(ints(len(request)) + request)
+            answer = link.recv(100)
+    return bool(answer), f"the answer has {len(answer)} bytes"
 
 
 CASES = [clients_write_no_letters, every_call_needs_its_right, kafkas_admin_is_audited, kafkas_first_request_may_be_large, kafkas_strangers_are_bounded]
