@@ -136,6 +136,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Kafka commit took a deleted topic's ordinal](a-commit-took-a-deleted-topics-ordinal.md)
 - [A Kafka group did not hold all its partitions](a-kafka-group-did-not-hold-all-its-partitions.md)
 - [A Kafka group got expired records](a-kafka-group-got-expired-records.md)
+- [A Kafka group's holds did not follow its records](a-kafka-groups-holds-did-not-follow-its-records.md)
 - [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
@@ -539,6 +540,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
+- [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)
 - [Leads that nobody has traced](untraced-leads.md)
 - [librdkafka never asked for its offsets again](librdkafka-never-asked-for-its-offsets-again.md)

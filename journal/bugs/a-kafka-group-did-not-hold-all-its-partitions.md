@@ -12,4 +12,6 @@
 
 **Fix.** At the first commit of each generation, the home reads its members' assignments. Each partition without an offset gets a stand-in, which holds all of it and is never told to a client. Its serial is the lowest of the tenure, so that it cannot overtake a member's commit that is on its way. Holding from the assignment on was not chosen, since every console consumer would then pin its topic without ever committing.
 
+A later fix [holds whole topics](a-kafka-groups-holds-did-not-follow-its-records.md), and not only what is assigned.
+
 **Tests.** `a_commit_holds_a_partition_that_has_never_been_used`, `a_commit_holds_the_groups_other_partitions_whole`, and two cases in `tests/cases/kafka/holds.py`.

@@ -66,6 +66,11 @@ pub fn partition_named(namespace: &str, name: &str, index: i32, lane: &Lane) -> 
     partition_of(&whole, lane.partitions_seen(&whole.path()).unwrap_or(0), index)
 }
 
+/// The numbers of a topic's partitions, by what the lane has last heard of it.
+pub fn indices_of(whole: &TopicName, lane: &Lane) -> std::ops::Range<i32> {
+    0..lane.partitions_seen(&whole.path()).unwrap_or(1).max(1).cast_signed()
+}
+
 /// A string of the protocol.
 pub fn text(text: &str) -> StrBytes {
     StrBytes::from_string(text.into())

@@ -34,7 +34,7 @@ pub use self::devices::{
 };
 pub use self::entries::{EntriesRecord, KnownBatch, SavedBatch, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, IndexedPointer, Pointer};
-pub use self::groups::{Commit, GroupPartition, GroupRecord, SavedGroup, SavedMember};
+pub use self::groups::{Commit, GroupPartition, GroupRecord, Release, SavedGroup, SavedMember};
 pub use self::quirks::{FormerUse, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};

@@ -17,6 +17,7 @@ use records::partitions::PARTITIONS_MAX;
 use smol_str::SmolStr;
 use topics::MessageId;
 use topics::admin::{Outcome, SubscriptionReport, TopicReport, Verb};
+use topics::groups::Standing;
 
 use super::at_once::{AT_ONCE, for_each};
 use super::author::{Author, members_of};
@@ -244,7 +245,7 @@ impl<'a> Heirs<'a> {
             let verb = Verb::Subscribe {
                 name: name.clone(),
                 start: MessageId::EARLIEST,
-                properties: each.properties,
+                properties: Standing::bequeath(name, each.properties),
             };
             self.change_while(self.added, &verb, is_kept).await?;
         }

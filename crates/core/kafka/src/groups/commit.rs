@@ -3,9 +3,10 @@
 //! **The subscription that holds a group's messages is never ahead of its offset.** So a first commit, or one that goes
 //! back, waits until the topic's owner has saved a hold from there. Any other is followed only after it is durable.
 //!
-//! Most clients commit only where they have had a record. So a commit also has the group's other partitions held, whole.
+//! Most clients commit only where they have had a record. So **a group holds every partition of a topic in which it
+//! commits**, or which its members are assigned. Each partition without an offset gets a stand-in in the same write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
 use kafka_protocol::ResponseError as Code;
@@ -15,52 +16,70 @@ use kafka_protocol::messages::offset_commit_response::{
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use ledger::Time;
 use probe::Bug;
-use records::catalogue::{Answer, Question, Refusal};
 use security::Right;
-use topics::admin::Mark;
-use topics::groups::{Followed, Hold, Serial};
-use topics::stored::{self, GroupPartition, GroupRecord};
+use smol_str::SmolStr;
+use topics::groups::Serial;
+use topics::stored::{self, GroupPartition};
 
-use super::assignment;
+use super::assignment::assigned_topics;
+use super::claim::Claim;
 use super::visit::{Answers, AtHome, Errand, PATIENCE, code_of};
 use crate::frame::Head;
-use crate::homes::follows::letter;
 use crate::homes::membership::Phase;
-use crate::names::partition_named;
+use crate::names::{indices_of, partition_named, whole_topic};
 
 /// As in Kafka.
 const METADATA_BYTES_MAX: usize = 4096;
-/// The bytes of metadata that an offset's fixed charge covers. An application that stores more does so in few partitions.
-const LARGE_METADATA_MAX: (usize, usize) = (256, 1024);
+/// An offset's metadata may grow to this size even while its namespace is short of memory.
+const SMALL_METADATA_BYTES: usize = 256;
+const RIGHTS: &[Right] = &[Right::Consume, Right::Admin];
 
-/// One partition's offset.
-struct Item {
-    partition: GroupPartition,
-    commit: stored::Commit,
-    wait: Wait,
-}
-
-enum Wait {
-    /// For the owner's answer to the question with this number.
-    Hold(u64),
-    /// For the catalogue to say whether the topic exists, since its shard did not have it at this mark.
-    Catalogue(u64, Mark),
-    /// For the owner to have made it.
-    Creation(u64),
-    Nothing,
-}
+type Item = Result<Claim, Code>;
 
 pub struct Commit {
     request: OffsetCommitRequest,
-    /// In the request's order, once it has begun. The partitions that are only to be held follow.
-    items: Option<Vec<Result<Item, Code>>>,
+    /// In the request's order, once it has begun.
+    asked: Option<Vec<Item>>,
+    /// The other partitions of its topics that have no record.
+    stand_ins: BTreeMap<GroupPartition, Item>,
+    /// Those whose records may be left from a deleted topic of the same name.
+    checks: BTreeMap<GroupPartition, Item>,
     is_written: bool,
     deadline: Option<Time>,
 }
 
+/// The claims that are begun together, with the records and the bytes that they will add.
+struct Batch(Serial, usize, usize);
+
+impl Batch {
+    fn claim(&mut self, partition: GroupPartition, index: u64, metadata: &str, at: &mut AtHome) -> Item {
+        let login = &at.session.login;
+        let topic = partition_named(login.namespace(), &partition.0, partition.1, at.cx.lane)
+            .or(Err(Code::UnknownTopicOrPartition))?;
+        login.require(&topic, RIGHTS, at.cx).or(Err(Code::TopicAuthorizationFailed))?;
+        if metadata.len() > METADATA_BYTES_MAX {
+            return Err(Code::OffsetMetadataTooLarge);
+        }
+        let had = at.commits(|commits| commits.get(&partition).map(|it| it.metadata.len()));
+        if had.is_none_or(|had| metadata.len() > had.max(SMALL_METADATA_BYTES)) {
+            let Self(_, parts, bytes) = self;
+            (*parts, *bytes) =
+                (*parts + usize::from(had.is_none()), *bytes + metadata.len() - had.unwrap_or(0));
+            if !at.group().has_room_for(*parts, *bytes) {
+                return Err(at.cx.report_shortage("memory for another offset"));
+            }
+        }
+        // The owner is asked every time, since the topic may have been made anew after the last commit.
+        let commit =
+            stored::Commit { topic, ordinal: None, index, metadata: metadata.into(), serial: self.0 };
+        Ok(Claim::new(partition, commit, at))
+    }
+}
+
 impl Commit {
     pub fn new(request: OffsetCommitRequest) -> Self {
-        Self { request, items: None, is_written: false, deadline: None }
+        let (stand_ins, checks) = Default::default();
+        Self { request, asked: None, stand_ins, checks, is_written: false, deadline: None }
     }
 
     /// A consumer that chooses its own partitions is no member, and may commit only while the group has none.
@@ -76,138 +95,108 @@ impl Commit {
         if let Phase::Assigning(_) = membership.phase() { Err(Code::RebalanceInProgress) } else { Ok(()) }
     }
 
-    /// The group's partitions that neither have an offset nor are to get one now.
-    fn unheld(&self, at: &mut AtHome) -> BTreeSet<GroupPartition> {
-        let group = at.group();
-        let saved = group.membership.group();
-        if group.held_generation == Some(saved.generation) || probe::planted(Bug::QuietPartitionIsNotHeld) {
-            return BTreeSet::new();
+    fn begin(&self, at: &mut AtHome) -> Vec<Item> {
+        let (mut batch, mut items) = (Batch(at.next_serial(), 0, 0), Vec::new());
+        for topic in &self.request.topics {
+            let name = SmolStr::from(topic.name.as_str());
+            items.extend(topic.partitions.iter().map(|it| {
+                let partition = GroupPartition(name.clone(), it.partition_index);
+                let metadata = it.committed_metadata.as_deref().unwrap_or_default();
+                // KafkaJS resets a group by committing -1 or -2, and expects to be told that again.
+                batch.claim(partition, it.committed_offset.cast_unsigned(), metadata, at)
+            }));
         }
-        let mut unheld = BTreeSet::from_iter(assignment::partitions_of(saved));
-        at.commits(|commits| unheld.retain(|it| !commits.contains_key(it)));
-        self.asked().for_each(|(partition, ..)| _ = unheld.remove(&partition));
-        unheld
-    }
-
-    /// Each partition of the request, with its offset and its metadata.
-    fn asked(&self) -> impl Iterator<Item = (GroupPartition, i64, &str)> {
-        self.request.topics.iter().flat_map(|topic| {
-            topic.partitions.iter().map(|it| {
-                let partition = GroupPartition(topic.name.as_str().into(), it.partition_index);
-                (partition, it.committed_offset, it.committed_metadata.as_deref().unwrap_or_default())
-            })
-        })
-    }
-
-    fn begin(&self, at: &mut AtHome) -> Vec<Result<Item, Code>> {
-        let (serial, mut new, unheld) = (Serial(at.tenure, at.homes.next_count()), 0, self.unheld(at));
-        let mut large = at.commits(|commits| {
-            commits.values().filter(|it| it.metadata.len() > LARGE_METADATA_MAX.0).count()
-        });
-        let mut begin = |partition: GroupPartition, index: u64, metadata: &str, serial: Serial| {
-            let login = &at.session.login;
-            let topic = partition_named(login.namespace(), &partition.0, partition.1, at.cx.lane)
-                .or(Err(Code::UnknownTopicOrPartition))?;
-            login
-                .require(&topic, &[Right::Consume, Right::Admin], at.cx)
-                .or(Err(Code::TopicAuthorizationFailed))?;
-            let earlier = at
-                .commits(|commits| commits.get(&partition).cloned())
-                .filter(|earlier| earlier.topic == topic);
-            let is_large = |metadata: &str| metadata.len() > LARGE_METADATA_MAX.0;
-            let grows = is_large(metadata) && !earlier.as_ref().is_some_and(|it| is_large(&it.metadata));
-            large += usize::from(grows);
-            if metadata.len() > METADATA_BYTES_MAX || (grows && large > LARGE_METADATA_MAX.1) {
-                return Err(Code::OffsetMetadataTooLarge);
-            }
-            new += usize::from(earlier.is_none());
-            if earlier.is_none() && !at.group().has_room_for(new, metadata.len()) {
-                return Err(at.cx.report_shortage("memory for another offset"));
-            }
-            // The owner is asked every time, since the topic may have been made anew after the last commit.
-            let commit = stored::Commit { topic, ordinal: None, index, metadata: metadata.into(), serial };
-            let wait =
-                if probe::planted(Bug::CommitBeforeHold) { Wait::Nothing } else { ask_for_hold(&commit, at) };
-            Ok(Item { partition, commit, wait })
-        };
-        let mut items = Vec::from_iter(self.asked().map(|(partition, offset, metadata)| {
-            begin(partition, offset.try_into().or(Err(Code::InvalidRequest))?, metadata, serial)
-        }));
-        // Any member's commit there must count as the later, even if it is on its way already.
-        let lowest = Serial(serial.0, 0);
-        items.extend(unheld.into_iter().map(|it| begin(it, stored::Commit::NO_INDEX, "", lowest)));
         items
     }
-}
 
-fn ask_for_hold(commit: &stored::Commit, at: &mut AtHome) -> Wait {
-    let hold = commit.offset().map_or(Hold::Exactly(0), Hold::AtLeast);
-    let follow = letter(&at.name(), commit, hold, false, at.cx);
-    Wait::Hold(at.homes.follows.ask(at.session.client, follow, at.cx))
-}
-
-impl Item {
-    fn poll(&mut self, at: &mut AtHome) -> Poll<Result<(), Code>> {
-        match self.wait {
-            Wait::Hold(number) => match at.homes.follows.answer(at.session.client, number) {
-                None => return Poll::Pending,
-                Some(Followed::Done(ordinal)) => self.commit.ordinal = Some(ordinal),
-                Some(Followed::Refused | Followed::Saved) => {
-                    let what =
-                        "a topic that has no room for its subscription, or on which another uses the name";
-                    return Poll::Ready(Err(at.cx.report_shortage(what)));
+    /// Returns whether every claim has its outcome.
+    fn await_claims(&mut self, at: &mut AtHome) -> bool {
+        let (others, mut is_over) = (self.stand_ins.values_mut().chain(self.checks.values_mut()), true);
+        for item in self.asked.iter_mut().flatten().chain(others) {
+            match item.as_mut().map_or(Poll::Ready(Ok(())), |claim| claim.poll(at)) {
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(code)) => *item = Err(code),
+                Poll::Pending if at.cx.is_overdue(&mut self.deadline, PATIENCE) => {
+                    *item = Err(Code::CoordinatorLoadInProgress)
                 }
-                Some(Followed::Gone) => return Poll::Ready(Err(Code::UnknownTopicOrPartition)),
-                Some(Followed::NoTopic(mark)) => {
-                    let question = Question::Partitions {
-                        topic: self.commit.topic.path().as_ref().into(),
-                        may_create: false,
-                    };
-                    self.wait = Wait::Catalogue(at.cx.ask(at.session.client, question), mark);
-                    return Poll::Pending;
-                }
-            },
-            Wait::Catalogue(number, mark) => match at.session.answers.remove(&number) {
-                None => return Poll::Pending,
-                Some(Some(Answer::Partitions(0))) if probe::planted(Bug::UnusedPartitionIsNotHeld) => {}
-                Some(Some(Answer::Partitions(0))) => {
-                    let follow = letter(&at.name(), &self.commit, Hold::Later(mark), false, at.cx);
-                    self.wait = Wait::Creation(at.homes.follows.ask(at.session.client, follow, at.cx));
-                    return Poll::Pending;
-                }
-                Some(Some(Answer::Refused(Refusal::NotFound(_)))) => {
-                    return Poll::Ready(Err(Code::UnknownTopicOrPartition));
-                }
-                Some(_) => return Poll::Ready(Err(Code::CoordinatorLoadInProgress)),
-            },
-            Wait::Creation(number) => {
-                match at.homes.follows.answer(at.session.client, number) {
-                    Some(Followed::Refused) => {
-                        return Poll::Ready(Err(at.cx.report_shortage("room for a topic")));
-                    }
-                    Some(_) => self.wait = ask_for_hold(&self.commit, at),
-                    None => {}
-                }
-                return Poll::Pending;
+                Poll::Pending => is_over = false,
             }
-            Wait::Nothing => {}
         }
-        self.wait = Wait::Nothing;
-        Poll::Ready(Ok(()))
+        is_over
     }
 
-    /// Writes it, and returns whether it must be followed.
-    fn write(&self, at: &mut AtHome) -> bool {
-        let earlier = at.commits(|commits| commits.get(&self.partition).cloned());
-        // One that has come meanwhile has moved the hold, and counts as the later.
-        let is_overtaken = earlier.as_ref().is_some_and(|earlier| earlier.serial > self.commit.serial);
-        // Clients repeat their commits every few seconds, even for partitions on which nothing happens.
-        let is_repeat = earlier
-            .is_some_and(|earlier| stored::Commit { serial: self.commit.serial, ..earlier } == self.commit);
-        if !is_overtaken && !is_repeat {
-            at.change(GroupRecord::Committed(self.partition.clone(), self.commit.clone()));
+    /// Claims what else the group must hold, now that the request's partitions are held. Returns whether there was any.
+    fn claim_others(&mut self, at: &mut AtHome) -> bool {
+        let asked = || self.asked.iter().flatten().flatten();
+        let is_in_vain = !self.is_whole() || asked().next().is_none();
+        if is_in_vain || probe::planted(Bug::QuietPartitionIsNotHeld) {
+            return false;
         }
-        !is_overtaken && !is_repeat && self.commit.offset().is_some()
+        // Each topic, with whether it may have been made anew since its other partitions' records were written.
+        let mut topics = BTreeMap::<SmolStr, bool>::new();
+        for claim in asked() {
+            *topics.entry(claim.partition.0.clone()).or_default() |= claim.predecessor(at).is_none();
+        }
+        let group = at.group();
+        if group.held_generation != Some(group.membership.group().generation) {
+            assigned_topics(group.membership.group())
+                .into_iter()
+                .for_each(|it| _ = topics.entry(it).or_default());
+        }
+        let own = BTreeSet::from_iter(asked().map(|claim| &claim.partition));
+        let (mut batch, before) = (Batch(at.next_serial(), 0, 0), self.stand_ins.len() + self.checks.len());
+        for (name, may_be_new) in topics {
+            let login = &at.session.login;
+            let whole = whole_topic(login.namespace(), &name).ok().filter(|it| login.may(it, RIGHTS));
+            let all = whole.map_or(0..0, |whole| indices_of(&whole, at.cx.lane));
+            for partition in all.map(|index| GroupPartition(name.clone(), index)) {
+                if own.contains(&partition) || self.stand_ins.contains_key(&partition) {
+                    continue;
+                }
+                let is_doubted = may_be_new && !self.checks.contains_key(&partition);
+                match at.commits(|commits| commits.get(&partition).map(|it| is_doubted.then(|| it.clone()))) {
+                    None => {
+                        let claim = batch.claim(partition.clone(), stored::Commit::NO_INDEX, "", at);
+                        let is_short = matches!(claim, Err(Code::CoordinatorLoadInProgress));
+                        self.stand_ins.insert(partition, claim);
+                        if is_short {
+                            return true;
+                        }
+                    }
+                    Some(Some(commit)) => {
+                        self.checks.insert(partition.clone(), Ok(Claim::check(partition, commit, at)));
+                    }
+                    Some(None) => {}
+                }
+            }
+        }
+        self.stand_ins.len() + self.checks.len() > before
+    }
+
+    /// Whether each of the other partitions is held, or needs no hold.
+    fn is_whole(&self) -> bool {
+        let mut others = self.stand_ins.values().chain(self.checks.values());
+        !others.any(|item| matches!(item, Err(Code::CoordinatorLoadInProgress)))
+    }
+
+    fn write(&mut self, at: &mut AtHome) {
+        let is_whole = self.is_whole();
+        for item in self.asked.iter_mut().flatten() {
+            match item {
+                // A first offset promises the whole topic. A later one only moves what is held already.
+                Ok(claim) if !is_whole && claim.predecessor(at).is_none_or(|it| it.is_stand_in()) => {
+                    *item = Err(Code::CoordinatorLoadInProgress)
+                }
+                Ok(claim) => claim.write(at),
+                Err(_) => {}
+            }
+        }
+        if self.asked.iter().flatten().any(Result::is_ok) {
+            self.stand_ins.values().flatten().for_each(|claim| claim.stand_in(at));
+            let group = at.group();
+            group.held_generation = is_whole.then_some(group.membership.group().generation);
+        }
+        at.homes.follows.forget(at.session.client);
     }
 }
 
@@ -223,41 +212,24 @@ impl Errand for Commit {
         if !self.is_written {
             // A member may have been replaced while its commit waited.
             self.check_member(at)?;
-            let mut items = self.items.take().unwrap_or_else(|| self.begin(at));
-            let mut is_waiting = false;
-            for item in &mut items {
-                match item.as_mut().map_or(Poll::Ready(Ok(())), |item| item.poll(at)) {
-                    Poll::Ready(Ok(())) => {}
-                    Poll::Ready(Err(code)) => *item = Err(code),
-                    Poll::Pending if at.cx.is_overdue(&mut self.deadline, PATIENCE) => {
-                        *item = Err(Code::CoordinatorLoadInProgress)
-                    }
-                    Poll::Pending => is_waiting = true,
-                }
+            if self.asked.is_none() {
+                self.asked = Some(self.begin(at));
             }
-            let items = self.items.insert(items);
-            if is_waiting {
-                return Poll::Pending;
+            loop {
+                if !self.await_claims(at) {
+                    return Poll::Pending;
+                }
+                if !self.claim_others(at) {
+                    break;
+                }
             }
             self.is_written = true;
-            let mut follows = Vec::new();
-            for item in items.iter().flatten() {
-                if item.write(at) {
-                    let follow =
-                        letter(&at.name(), &item.commit, Hold::Exactly(item.commit.index), false, at.cx);
-                    follows.push(((at.key.clone(), item.partition.clone()), follow));
-                }
-            }
-            at.follow_once_durable(follows);
-            if items.iter().all(Result::is_ok) {
-                let group = at.group();
-                group.held_generation = Some(group.membership.group().generation);
-            }
+            self.write(at);
         }
         if !probe::planted(Bug::CommitBeforeSaved) {
             ready!(at.confirm())?;
         }
-        Poll::Ready(Ok(self.items.iter().flatten().map(code_of).collect()))
+        Poll::Ready(Ok(self.asked.iter().flatten().map(code_of).collect()))
     }
 }
 

@@ -14,8 +14,8 @@ use kafka_protocol::messages::{
 use ledger::Time;
 use topics::stored::SavedMember;
 
+use super::deletion::Deletion;
 use super::members::metadata_of;
-use super::offsets::Deletion;
 use super::visit::{AtHome, Errand, Round, code_of, key_of, may_use};
 use crate::brokers::{Brokers, way_to};
 use crate::call::{Call, Reply};
@@ -150,7 +150,7 @@ pub fn describe(head: Head, request: DescribeGroupsRequest) -> Box<dyn Call> {
 
 pub fn delete(head: Head, request: DeleteGroupsRequest) -> Box<dyn Call> {
     let deletions = request.groups_names.into_iter().map(|name| Deletion::new(name, None));
-    Box::new(Round::new(deletions, move |done: Vec<(Deletion, Result<(), Code>)>| {
+    Box::new(Round::new(deletions, move |done: Vec<(Deletion, Result<_, Code>)>| {
         let results = done.into_iter().map(|(deletion, outcome)| {
             DeletableGroupResult::default().with_group_id(deletion.name).with_error_code(code_of(&outcome))
         });

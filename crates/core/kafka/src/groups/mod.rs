@@ -4,7 +4,9 @@
 //! state ledger has its offsets and its members, so a commit is fenced as any write is, and a takeover needs no rebalance.
 
 mod assignment;
+mod claim;
 mod commit;
+mod deletion;
 mod describe;
 mod members;
 mod offsets;
@@ -27,7 +29,7 @@ pub fn begin(key: ApiKey, frame: &Frame) -> Result<Box<dyn Call>, String> {
         ApiKey::LeaveGroup => Visit::boxed(head, members::Leave::new(frame.decode()?, head.version)),
         ApiKey::OffsetCommit => Visit::boxed(head, commit::Commit::new(frame.decode()?)),
         ApiKey::OffsetFetch => Visit::boxed(head, offsets::FetchOffsets::new(frame.decode()?)),
-        ApiKey::OffsetDelete => Visit::boxed(head, offsets::DeleteOffsets::new(frame.decode()?)),
+        ApiKey::OffsetDelete => Visit::boxed(head, deletion::DeleteOffsets::new(frame.decode()?)),
         ApiKey::DeleteGroups => describe::delete(head, frame.decode()?),
         ApiKey::DescribeGroups => describe::describe(head, frame.decode()?),
         ApiKey::ListGroups => Box::new(describe::ListGroups(head)),

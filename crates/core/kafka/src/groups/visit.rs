@@ -10,16 +10,14 @@ use ledger::{GenerationId, Time};
 use records::TopicName;
 use security::Right;
 use smol_str::{SmolStr, format_smolstr};
-use topics::groups::{Follow, Followed};
+use topics::groups::Serial;
 use topics::stored::{Commit, GroupPartition, GroupRecord};
-use topics::transactions::Letter;
-use topics::{Address, GroupStore};
+use topics::{Address, GroupStore, StoredGroup};
 
 use crate::call::{Call, Reply};
 use crate::context::Cx;
 use crate::frame::Head;
-use crate::homes::follows::Subject;
-use crate::homes::{Group, Homes, home_of, split};
+use crate::homes::{Group, Homes, home_of};
 use crate::mailbox::HOME;
 use crate::session::Session;
 
@@ -62,18 +60,15 @@ pub struct AtHome<'a, 'b> {
 }
 
 impl AtHome<'_, '_> {
-    /// The group's name within its namespace.
-    pub fn name(&self) -> SmolStr {
-        split(self.key).1.into()
-    }
-
     /// The group, which is made if it is new.
     pub fn group(&mut self) -> &mut Group {
         self.homes.group_for(self.key, self.session.login.subject(), self.cx)
     }
 
+    /// Whether it has a member or an offset. One that has only holds to end has been deleted.
     pub fn exists(&mut self) -> bool {
-        self.homes.group(self.key).is_some()
+        self.homes.group(self.key).is_some_and(|group| !group.membership.group().members.is_empty())
+            || self.commits(|commits| !commits.is_empty())
     }
 
     /// Has the call polled again when the group changes.
@@ -85,10 +80,15 @@ impl AtHome<'_, '_> {
         Poll::Pending
     }
 
-    /// Looks at the group's offsets, of which the latest may not be durable yet.
-    pub fn commits<T>(&mut self, look: impl FnOnce(&BTreeMap<GroupPartition, Commit>) -> T) -> T {
+    /// Looks at the group's records, of which the latest may not be durable yet.
+    pub fn stored<T>(&mut self, look: impl FnOnce(&StoredGroup) -> T) -> T {
         let key = self.key;
-        look(self.store().groups().get(key).map_or(&BTreeMap::new(), |group| group.commits()))
+        look(self.store().groups().get(key).unwrap_or(&StoredGroup::default()))
+    }
+
+    /// The same for its offsets.
+    pub fn commits<T>(&mut self, look: impl FnOnce(&BTreeMap<GroupPartition, Commit>) -> T) -> T {
+        self.stored(|group| look(group.commits()))
     }
 
     pub fn change(&mut self, record: GroupRecord) {
@@ -103,19 +103,16 @@ impl AtHome<'_, '_> {
         store.change(key, record);
     }
 
-    /// Has these commits followed once they are durable, even if the connection has gone by then.
-    pub fn follow_once_durable(&mut self, follows: Vec<(Subject, Follow)>) {
-        if !follows.is_empty() {
-            let (lane, number) = (self.cx.lane.id(), self.cx.fresh_id());
-            self.store().post_when_durable(Letter::Followed(lane, number, Followed::Saved));
-            self.homes.follows.want_after(number, follows);
-        }
+    /// A serial above all earlier ones.
+    pub fn next_serial(&mut self) -> Serial {
+        Serial(self.tenure, self.homes.next_count())
     }
 
     /// Ready once all that had changed at its first call is durable, and a barrier begun then has passed.
     pub fn confirm(&mut self) -> Poll<Result<(), Code>> {
         if self.confirmation.is_none() {
             self.homes.settle(self.key, self.cx);
+            self.homes.derive_holds(self.cx);
             let (address, id) =
                 (Address { client: self.session.client, attachment: HOME }, self.cx.fresh_id());
             let mut store = self.store();

@@ -6,8 +6,8 @@ use std::time::Duration;
 use lane::ClientId;
 use ledger::Time;
 use smol_str::SmolStr;
-use topics::groups::{Follow, Followed, Hold};
-use topics::stored::{Commit, GroupPartition};
+use topics::groups::{Follow, Followed};
+use topics::stored::GroupPartition;
 
 use crate::context::Cx;
 
@@ -37,25 +37,17 @@ pub struct Follows {
     schedule: BTreeSet<(Time, u64)>,
     /// The questions of each connection's first call, with their answers.
     of_calls: BTreeMap<ClientId, BTreeMap<u64, Option<Followed>>>,
-    /// The commits that are not durable yet, by the number under which their home will say that they are.
+    /// The partitions that each connection's first call is about to commit, and how many calls each such partition has.
+    pins: BTreeMap<ClientId, Vec<Subject>>,
+    pinned: BTreeMap<Subject, usize>,
+    /// The partitions of each group whose holds may differ from their records.
+    due: BTreeMap<SmolStr, BTreeSet<GroupPartition>>,
+    /// The letters whose causes are not durable yet, by the number under which their home will say that they are.
     unsaved: BTreeMap<u64, Vec<(Subject, Follow)>>,
-    /// The durable commits that have yet to be followed. Only the latest of each partition matters.
+    /// Those that may be sent. Only the latest of each partition matters.
     wanted: BTreeMap<Subject, Follow>,
     /// Those that have a letter on its way, with the next one.
     under_way: BTreeMap<Subject, Option<Follow>>,
-}
-
-/// The letter about a commit. If it is to `verify` that, the owner says so if its topic has been deleted since.
-pub fn letter(group: &str, commit: &Commit, hold: Hold, verify: bool, cx: &Cx) -> Follow {
-    let Commit { topic, ordinal, serial, .. } = commit.clone();
-    Follow {
-        topic,
-        ordinal: ordinal.filter(|_| verify),
-        group: group.into(),
-        hold,
-        serial,
-        asker: (cx.lane.id(), 0),
-    }
 }
 
 impl Follows {
@@ -70,26 +62,51 @@ impl Follows {
         *self.of_calls.get(&client)?.get(&number)?
     }
 
+    /// Keeps a hold from being loosened while a connection's first call may yet commit there.
+    pub fn pin(&mut self, client: ClientId, subject: Subject) {
+        *self.pinned.entry(subject.clone()).or_default() += 1;
+        self.pins.entry(client).or_default().push(subject);
+    }
+
+    /// Ends a call's questions and its pins, whatever has become of it.
     pub fn forget(&mut self, client: ClientId) {
+        for subject in self.pins.remove(&client).unwrap_or_default() {
+            let count = self.pinned.remove(&subject).expect("it was pinned") - 1;
+            self.pinned.extend((count > 0).then(|| (subject.clone(), count)));
+            self.mark(subject);
+        }
         for number in self.of_calls.remove(&client).unwrap_or_default().into_keys() {
             self.close(number);
         }
     }
 
-    /// Has a durable commit followed, sooner or later.
-    pub fn want(&mut self, subject: Subject, follow: Follow) {
+    /// Notes that a hold may differ from its record. One that is pinned is noted when its last call ends.
+    pub fn mark(&mut self, subject: Subject) {
+        if !self.pinned.contains_key(&subject) {
+            self.due.entry(subject.0).or_default().insert(subject.1);
+        }
+    }
+
+    /// One group's holds that have been noted so, but for those that have been pinned since.
+    pub fn take_due(&mut self) -> Option<(SmolStr, Vec<GroupPartition>)> {
+        let (key, partitions) = self.due.pop_first()?;
+        let free = partitions.into_iter().filter(|it| !self.pinned.contains_key(&(key.clone(), it.clone())));
+        Some((key.clone(), free.collect()))
+    }
+
+    fn want(&mut self, subject: Subject, follow: Follow) {
         match self.under_way.get_mut(&subject) {
             Some(next) => *next = Some(follow),
             None => drop(self.wanted.insert(subject, follow)),
         }
     }
 
-    /// The same for commits that are durable once the answer with this number has come.
+    /// Has these letters sent, sooner or later, once the answer with this number has said that their causes are durable.
     pub fn want_after(&mut self, number: u64, follows: Vec<(Subject, Follow)>) {
         self.unsaved.insert(number, follows);
     }
 
-    /// Gives up the commits that are meant.
+    /// Gives up the letters that are meant.
     pub fn give_up(&mut self, is_meant: impl Fn(&Subject) -> bool) {
         self.wanted.retain(|subject, _| !is_meant(subject));
         self.unsaved.retain(|_, follows| {
@@ -143,7 +160,11 @@ impl Follows {
     /// When [`Self::advance`] must next be called.
     pub fn deadline(&self) -> Time {
         let may_send = !self.wanted.is_empty() && self.under_way.len() < BACKGROUND_MAX;
-        if may_send { Time::default() } else { self.schedule.first().map_or(Time::NEVER, |&(at, _)| at) }
+        if may_send || !self.due.is_empty() {
+            Time::default()
+        } else {
+            self.schedule.first().map_or(Time::NEVER, |&(at, _)| at)
+        }
     }
 
     fn open(&mut self, mut follow: Follow, purpose: Purpose, cx: &mut Cx) -> u64 {

@@ -1,6 +1,7 @@
 //! The homes that a lane has, with what is not durable of their groups. All of that is dropped when a home moves.
 
 pub mod follows;
+pub mod holds;
 pub mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,10 +14,9 @@ use ledger::{GenerationId, Time};
 use records::{HOMES, TopicName};
 use smol_str::SmolStr;
 use topics::StoredGroup;
-use topics::groups::{Follow, Followed, Hold};
-use topics::stored::{Commit, GroupPartition, GroupRecord, SavedGroup};
+use topics::stored::{GroupRecord, SavedGroup};
 
-use self::follows::{Follows, letter};
+use self::follows::Follows;
 use self::membership::Membership;
 use crate::context::{Cx, Order};
 
@@ -28,7 +28,7 @@ pub struct Group {
     pub membership: Membership,
     /// The connections whose first calls wait for it to change.
     pub waiting: BTreeSet<ClientId>,
-    /// The last generation all of whose assigned partitions are known to be held.
+    /// The last generation all of whose assigned topics are known to be held.
     pub held_generation: Option<i32>,
     /// What it has in the schedule.
     deadline: Time,
@@ -99,17 +99,21 @@ impl Homes {
             cx.agenda.stirred.append(&mut group.waiting);
         }
         let mut store = cx.lane.group_store(&home_of(key)).expect("it has been entered");
-        let commits = store.groups().get(key).map(|stored| stored.commits().len());
+        let stored = store.groups().get(key);
+        let (partitions, metadata_bytes) =
+            stored.map_or((0, 0), |it| (it.commits().len() + it.releases().len(), it.metadata_bytes()));
         self.schedule.remove(&(group.deadline, key.clone()));
-        if group.membership.group().members.is_empty() && commits.unwrap_or(0) == 0 {
-            commits.inspect(|_| store.change(key, GroupRecord::Deleted));
+        if group.membership.group().members.is_empty() && partitions == 0 {
+            if stored.is_some() {
+                store.change(key, GroupRecord::Deleted);
+            }
             self.groups.remove(key);
             return;
         }
         if let Some(saved) = group.membership.take_unsaved() {
             store.change(key, GroupRecord::Settled(saved));
         }
-        group.recount(commits.unwrap_or(0));
+        group.recount(partitions, metadata_bytes);
         group.deadline = group.membership.deadline();
         self.schedule.insert((group.deadline, key.clone()));
     }
@@ -134,6 +138,7 @@ impl Homes {
                 self.on_followed(&key, partition, &follow, answer, cx);
             }
         }
+        self.derive_holds(cx);
     }
 
     /// When [`Self::advance`] must next be called.
@@ -148,29 +153,6 @@ impl Homes {
                 self.refresh(&home, cx);
             }
         }
-    }
-
-    /// Takes what an owner has said of a commit, unless there has been another since.
-    pub fn on_followed(
-        &mut self,
-        key: &SmolStr,
-        partition: GroupPartition,
-        follow: &Follow,
-        answer: Followed,
-        cx: &mut Cx,
-    ) {
-        let mut store = cx.lane.group_store(&home_of(key)).expect("it has been entered");
-        let commit = store.groups().get(key).and_then(|group| group.commits().get(&partition));
-        let record = match (commit.filter(|commit| commit.serial == follow.serial), answer) {
-            (Some(commit), Followed::Done(ordinal)) if commit.ordinal != Some(ordinal) => {
-                GroupRecord::Committed(partition, Commit { ordinal: Some(ordinal), ..commit.clone() })
-            }
-            // In a new topic of that name, the offset would name another record.
-            (Some(_), Followed::Gone) => GroupRecord::Uncommitted(partition),
-            _ => return,
-        };
-        store.change(key, record);
-        self.settle(key, cx);
     }
 
     /// Drops what is left of an earlier tenure of a home, and loads the present one. Returns that, if the lane has the home.
@@ -188,14 +170,12 @@ impl Homes {
         }
         self.tenures.insert(home.clone(), tenure?);
         let copy = |(key, group): (&SmolStr, &StoredGroup)| {
-            (key.clone(), group.settled().clone(), group.commits().clone())
+            let partitions = group.commits().keys().chain(group.releases().keys());
+            (key.clone(), group.settled().clone(), Vec::from_iter(partitions.cloned()))
         };
-        for (key, saved, commits) in Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy)) {
-            // The last owner may have gone before its last commits were followed.
-            for (partition, commit) in commits {
-                let follow = letter(split(&key).1, &commit, Hold::Exactly(commit.held_from()), true, cx);
-                self.follows.want((key.clone(), partition), follow);
-            }
+        for (key, saved, partitions) in Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy)) {
+            // The last owner may have gone before its last records were followed.
+            partitions.into_iter().for_each(|partition| self.follows.mark((key.clone(), partition)));
             self.groups.insert(key.clone(), Group::new(&key, saved, cx));
             self.settle(&key, cx);
         }
@@ -221,11 +201,12 @@ impl Group {
         self.charge.account().admits(parts * PART_BYTES + 3 * bytes)
     }
 
-    fn recount(&mut self, commits: usize) {
+    fn recount(&mut self, partitions: usize, metadata_bytes: usize) {
         let members = &self.membership.group().members;
         let bytes = members
             .iter()
             .map(|it| it.assignment.len() + it.protocols.iter().map(|(_, it)| it.len()).sum::<usize>());
-        self.charge.set((1 + members.len() + commits) * PART_BYTES + 3 * bytes.sum::<usize>());
+        self.charge
+            .set((1 + members.len() + partitions) * PART_BYTES + 3 * (metadata_bytes + bytes.sum::<usize>()));
     }
 }

@@ -4,6 +4,7 @@ mod describing;
 mod fetching;
 mod groups;
 mod guarding;
+mod holds;
 mod producing;
 
 use bytes::Bytes;

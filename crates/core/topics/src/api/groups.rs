@@ -1,5 +1,7 @@
 //! The letters by which a subscription follows a consumer group's committed offset. Any may be lost, late or repeated.
 
+use std::collections::BTreeMap;
+
 use ledger::GenerationId;
 use records::TopicName;
 use serde::{Deserialize, Serialize};
@@ -10,6 +12,11 @@ use super::mark::Mark;
 
 /// What the name of such a subscription begins with.
 pub const SUBSCRIPTION_PREFIX: &str = "kafka:";
+/// The names of its properties, which keep its [`Standing`].
+const OFFSET: &str = "kafka-offset";
+const SERIAL: &str = "kafka-commit";
+const AWAITED: &str = "kafka-commit-awaited";
+const NO_OFFSET: &str = "none";
 
 /// The generation in which a home was taken over, and a count. It rises through takeovers and losses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +33,7 @@ pub struct Follow {
     pub group: SmolStr,
     /// What is to become of its subscription.
     pub hold: Hold,
-    /// That of the commit.
+    /// That of a commit that waits for it, or a fresh one if none of the partition does.
     pub serial: Serial,
     /// The lane that asks, and its number for the question.
     pub asker: (LaneId, u64),
@@ -43,6 +50,47 @@ pub enum Hold {
     Nothing,
     /// Nothing yet. The topic is to be made, since the catalogue has listed it after this mark.
     Later(Mark),
+    /// All that the partition has, since the group has no offset there.
+    Whole,
+}
+
+/// What such a subscription has last been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// The index from which it holds. Without one it holds everything.
+    pub held: Option<u64>,
+    /// The highest that it has heard of.
+    pub serial: Serial,
+    /// Whether that is the serial of a commit which may yet fail, so that an earlier commit may still be saved.
+    pub is_awaited: bool,
+}
+
+impl Standing {
+    /// That of the subscription with this name and these properties, if it follows a group.
+    pub fn of(name: &str, properties: impl FnOnce() -> Vec<(String, String)>) -> Option<Self> {
+        let properties = BTreeMap::from_iter(name.starts_with(SUBSCRIPTION_PREFIX).then(properties)?);
+        let (generation, count) = properties.get(SERIAL)?.split_once(':')?;
+        let held = match properties.get(OFFSET)?.as_str() {
+            NO_OFFSET => None,
+            index => Some(index.parse().ok()?),
+        };
+        let serial = Serial(GenerationId(generation.parse().ok()?), count.parse().ok()?);
+        Some(Self { held, serial, is_awaited: properties.contains_key(AWAITED) })
+    }
+
+    /// The properties that keep it.
+    pub fn properties(self) -> BTreeMap<String, String> {
+        let Serial(generation, count) = self.serial;
+        let held = self.held.map_or(NO_OFFSET.into(), |index| index.to_string());
+        let always = [(OFFSET.into(), held), (SERIAL.into(), format!("{}:{count}", generation.0))];
+        always.into_iter().chain(self.is_awaited.then(|| (AWAITED.into(), "true".into()))).collect()
+    }
+
+    /// The properties of a subscription's copy on an added partition, where another partition's offset means nothing.
+    pub fn bequeath(name: &str, properties: BTreeMap<String, String>) -> BTreeMap<String, String> {
+        let own = Self::of(name, || properties.clone().into_iter().collect());
+        own.map_or(properties, |own| Self { held: None, ..own }.properties())
+    }
 }
 
 /// The owner's answer, which is durable.

@@ -359,7 +359,7 @@ fn admit(
 ) -> Result<(), Obstacle> {
     let Subscription { name, consumers, .. } = subscription;
     let kind = consumers.kind();
-    if super::groups::is_follower(subscription) {
+    if subscription.standing().is_some() {
         let message =
             format!("{name} follows a group of Kafka's consumers, and delivers nothing; choose another name");
         return Err(RefusalKind::NotAllowed.because(message).into());

@@ -12,7 +12,7 @@ use probe::Bug;
 use smol_str::SmolStr;
 
 use super::{conditions, create, indices};
-use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Serial};
+use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Standing};
 use crate::api::transactions::Letter;
 use crate::api::{Address, Event, Events};
 use crate::entries::{Indices, Offset};
@@ -21,11 +21,7 @@ use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
 use crate::stored::{GroupRecord, Record};
-use crate::subscription::{Cause, Locator, Properties, Search, Seeker, Span, Subscription};
-
-/// The subscription's properties that say which commit it has last followed.
-const OFFSET: &str = "kafka-offset";
-const SERIAL: &str = "kafka-commit";
+use crate::subscription::{Cause, Locator, Properties, Search, Seeker, Span};
 
 /// The groups of one home, for as long as one request takes.
 pub struct GroupStore<'a> {
@@ -78,11 +74,6 @@ impl<'a> GroupStore<'a> {
     }
 }
 
-/// Whether a subscription follows a group, so that nobody else may use it or move it.
-pub fn is_follower(subscription: &Subscription) -> bool {
-    subscription.name.starts_with(SUBSCRIPTION_PREFIX) && last_followed(subscription).is_some()
-}
-
 /// Takes a home's letter. One that cannot be carried out now is dropped, and comes again.
 pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl Log, impl Events>) {
     if shard.is_swamped() {
@@ -103,10 +94,8 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
         true => Indices::era_with(index) < Indices::era_in(cx.log.open_generation()),
         false => Indices::era_with(index) < shard.table.salvaged_in(),
     };
-    if let (Some(meant), Hold::Exactly(index)) = (follow.ordinal, follow.hold)
-        && ordinal != Some(meant)
-        && !may_be_salvaged(index)
-    {
+    let index = if let Hold::AtLeast(index) | Hold::Exactly(index) = follow.hold { index } else { 0 };
+    if follow.ordinal.is_some_and(|meant| ordinal != Some(meant)) && !may_be_salvaged(index) {
         return answer(shard, &follow, Followed::Gone);
     }
     let (Some(ledger), Some(ordinal)) = (ledger, ordinal) else {
@@ -122,23 +111,15 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     if existing.is_some_and(|it| !it.durable || !it.consumers.is_empty()) {
         return answer(shard, &follow, Followed::Refused);
     }
-    let (key, last) =
-        (existing.map(|it| SubscriptionKey { ledger, id: it.id }), existing.and_then(last_followed));
-    let is_overtaken =
-        last.is_some_and(|(_, serial)| serial > follow.serial) && !probe::planted(Bug::LateFollowCounts);
-    let index = match (follow.hold, last) {
-        (Hold::Exactly(_) | Hold::Nothing, _) if is_overtaken => None,
-        (Hold::Later(_), _) => None,
-        (Hold::Nothing, _) => {
-            key.into_iter().for_each(|key| create::remove_subscription(shard, key, cx));
-            None
-        }
-        (Hold::AtLeast(index), Some((held, _))) => Some(index.min(held)),
-        (Hold::AtLeast(index) | Hold::Exactly(index), _) => Some(index),
-    };
-    let Some(index) = index.filter(|&index| last != Some((index, follow.serial))) else {
+    let key = existing.map(|it| SubscriptionKey { ledger, id: it.id });
+    let last = existing.and_then(|it| it.standing());
+    if follow.hold == Hold::Nothing && !is_overtaken(&follow, last) {
+        key.into_iter().for_each(|key| create::remove_subscription(shard, key, cx));
+    }
+    let Some(next) = standing_after(&follow, last).filter(|&next| last != Some(next)) else {
         return answer(shard, &follow, Followed::Done(ordinal));
     };
+    let index = next.held.unwrap_or(0);
     let (topic, start) = (&shard.table[ledger], shard.table[ledger].entries.chain.start());
     if topic.check_room_for_subscription(&name, Demand::New, cx.shared).is_err()
         || indices::begin(shard, ledger, start, cx).is_err()
@@ -151,47 +132,55 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     // Until the scale is saved, a successor might count otherwise. The subscription holds everything meanwhile.
     if indices.is_saved() {
         let locator = Locator::new(index, indices.scale(), chain.start()..chain.stored_end(), indices.end());
-        let search = Search::for_index(locator, None, &topic.entries, Seeker::Group(follow, index));
+        let search = Search::for_index(locator, None, &topic.entries, Seeker::Group(follow, next));
         shard.table.subscription(key).0.seek.begin(search);
         shard.agenda.wake(ledger);
     }
 }
 
-/// Moves the subscription to the entry that has the `index`, now that it has been found at `offset`.
+/// A letter that tightens a hold counts until a later one has said what is saved, since its commit may be saved yet.
+fn is_overtaken(follow: &Follow, last: Option<Standing>) -> bool {
+    let tightens = matches!(follow.hold, Hold::AtLeast(_) | Hold::Whole);
+    last.is_some_and(|last| last.serial > follow.serial && !(tightens && last.is_awaited))
+        && !probe::planted(Bug::LateFollowCounts)
+}
+
+/// Where a letter leaves a subscription, if it has anything to say of that.
+fn standing_after(follow: &Follow, last: Option<Standing>) -> Option<Standing> {
+    let (held, is_awaited) = match follow.hold {
+        _ if is_overtaken(follow, last) => return None,
+        Hold::Nothing | Hold::Later(_) => return None,
+        Hold::AtLeast(index) => (last.map_or(Some(index), |last| last.held.min(Some(index))), true),
+        Hold::Exactly(index) => (Some(index), false),
+        Hold::Whole => (None, false),
+    };
+    Some(Standing { held, serial: last.map_or(follow.serial, |it| it.serial.max(follow.serial)), is_awaited })
+}
+
+/// Moves the subscription to the entry from which it is to hold `next`, now that it has been found at `offset`.
 pub fn on_found(
     shard: &mut Shard,
     key: SubscriptionKey,
-    (follow, index): (&Follow, u64),
+    (follow, next): (&Follow, Standing),
     offset: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let (subscription, chain) = shard.table.subscription(key);
-    let (offset, last) = (offset.min(chain.readable_end()).max(chain.start()), last_followed(subscription));
+    let (offset, last) = (offset.min(chain.readable_end()).max(chain.start()), subscription.standing());
     subscription.dispatcher.fetcher().window.clear(&mut cx.shared.stats.read_bytes);
     if offset > subscription.cursor.floor() {
         subscription.settle(Span::Before(offset), Cause::Acked);
-    } else if offset < subscription.cursor.floor() && last.is_none_or(|(held, _)| index < held) {
+    } else if offset < subscription.cursor.floor() && last.is_none_or(|last| next.held < last.held) {
         // Otherwise a limit or an operator has moved it on, and that stands.
         subscription.rewind(offset);
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
     }
     shard.writer.touch(key.ledger, cx.now);
-    let Serial(generation, count) = last.map_or(follow.serial, |(_, serial)| serial.max(follow.serial));
-    let (index, serial) = (index.to_string(), format!("{}:{count}", generation.0));
-    let properties = Properties::new([(OFFSET, index.as_str()), (SERIAL, serial.as_str())].into_iter());
-    create::set_properties(shard, key, properties.expect("two numbers fit"), cx);
+    create::set_properties(shard, key, Properties::of(&next.properties()).expect("a few numbers fit"), cx);
     answer(shard, follow, Followed::Done(shard.table[key.ledger].ordinal));
 }
 
 fn answer(shard: &mut Shard, follow: &Follow, followed: Followed) {
     let (lane, number) = follow.asker;
     shard.writer.when_durable(Action::Post(Box::new(Letter::Followed(lane, number, followed))));
-}
-
-/// The index that it holds from, and the highest serial that it has heard of.
-fn last_followed(subscription: &Subscription) -> Option<(u64, Serial)> {
-    let properties = BTreeMap::from_iter(subscription.properties.pairs());
-    let (generation, count) = properties.get(SERIAL)?.split_once(':')?;
-    let serial = Serial(GenerationId(generation.parse().ok()?), count.parse().ok()?);
-    Some((properties.get(OFFSET)?.parse().ok()?, serial))
 }

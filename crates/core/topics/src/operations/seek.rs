@@ -157,8 +157,8 @@ pub fn finish_search(
             };
             return shard.writer.when_durable(crate::log::Action::Emit(address, event));
         }
-        Some((Seeker::Group(follow, index), _)) => {
-            return super::groups::on_found(shard, key, (&follow, index), offset, cx);
+        Some((Seeker::Group(follow, next), _)) => {
+            return super::groups::on_found(shard, key, (&follow, next), offset, cx);
         }
         None => {}
     }

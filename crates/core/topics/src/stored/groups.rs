@@ -14,15 +14,28 @@ pub enum GroupRecord {
     Settled(SavedGroup),
     /// It has committed an offset.
     Committed(GroupPartition, Commit),
-    /// That offset is deleted.
+    /// It has neither an offset nor a hold there any more.
     Uncommitted(GroupPartition),
     /// It is deleted with all its offsets.
     Deleted,
+    /// It has no offset there, but may have a hold, which is to end unless it has others in that topic.
+    Releasing(GroupPartition, Release),
+    /// This member has gone, so the others must join again.
+    Left(SmolStr),
 }
 
 /// A topic by its name in Kafka's protocol, and one of its partitions.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GroupPartition(pub SmolStr, pub i32);
+
+/// A hold that is to end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The plain topic or the partition that it is in.
+    pub topic: TopicName,
+    /// Only a letter with a later serial shows that it has ended.
+    pub serial: Serial,
+}
 
 /// A committed offset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +44,7 @@ pub struct Commit {
     pub topic: TopicName,
     /// Which of the topics that have had that name. There is none until its shard has it.
     pub ordinal: Option<u64>,
-    /// The index of the next message that the group wants, or [`Self::NO_INDEX`].
+    /// The index of the next message that the group wants. A negative offset is kept as its bits.
     pub index: u64,
     /// What the application has stored with it.
     pub metadata: SmolStr,
@@ -40,17 +53,17 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// The group has been assigned the partition and has committed nothing there, so all of it is held.
+    /// The group uses the partition's topic, and has committed nothing in this partition. Clients know it as -1.
     pub const NO_INDEX: u64 = u64::MAX;
 
-    /// The offset that the group is told, if it has one.
-    pub fn offset(&self) -> Option<u64> {
-        (self.index != Self::NO_INDEX).then_some(self.index)
+    /// The index from which its subscription holds the messages. Without one, that holds all of them.
+    pub fn held_from(&self) -> Option<u64> {
+        (self.index.cast_signed() >= 0).then_some(self.index)
     }
 
-    /// The index from which its subscription holds the messages.
-    pub fn held_from(&self) -> u64 {
-        self.offset().unwrap_or(0)
+    /// Whether it only stands in for an offset, so that no client need hear of it.
+    pub fn is_stand_in(&self) -> bool {
+        self.index == Self::NO_INDEX && self.metadata.is_empty()
     }
 }
 

@@ -10,7 +10,7 @@ use super::locator::Locator;
 use super::round::Round;
 use super::row_count::RowCount;
 use crate::api::admin::{Outcome, RequestId, ResetStep};
-use crate::api::groups::Follow;
+use crate::api::groups::{Follow, Standing};
 use crate::api::{Address, EntryPart, Event, Events, Located, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
@@ -82,8 +82,8 @@ pub enum Seeker {
     Reader(Address, u64),
     /// The same, if the topic is to begin at what is found.
     Deleter(Address, u64),
-    /// The home of a consumer group, with the index that is looked for.
-    Group(Box<Follow>, u64),
+    /// The home of a consumer group, with what its subscription is to hold.
+    Group(Box<Follow>, Standing),
 }
 
 impl Search {

@@ -53,7 +53,10 @@ impl Topic {
             let start = subscription.cursor.floor().max(expired_end);
             self.surely_unacked(&subscription.cursor, start)
         };
-        match durable.find(|subscription| backlog(subscription) > limit) {
+        // A group that has no offset here may begin at the end, and would then never commit what stops the producers.
+        let is_owed =
+            |subscription: &Subscription| subscription.standing().is_none_or(|it| it.held.is_some());
+        match durable.find(|subscription| backlog(subscription) > limit && is_owed(subscription)) {
             Some(slow) => {
                 Err(error
                     .because(format!("{} has a backlog of over {limit} bytes; let it catch up", slow.name)))

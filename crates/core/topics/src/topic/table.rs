@@ -202,6 +202,7 @@ impl Table {
             assert!(topic.source.as_ref().is_none_or(|source| self.feeds.contains(&source.feed)));
             assert!(self.has_tables_of(topic.ledger), "a table is whole before anybody uses it");
             assert_eq!(topic.producers.count(), topic.producers.names.attached().count());
+            topic.groups.iter().for_each(|groups| groups.check_invariants());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
         assert!(self.last_ordinal.is_none() || self.last_ordinal == self.highest_ordinal());
