@@ -540,6 +540,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
+- [Kafka's settings and a topic's retention disagreed](kafkas-settings-and-the-retention-disagreed.md)
 - [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)
 - [Leads that nobody has traced](untraced-leads.md)

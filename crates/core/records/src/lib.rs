@@ -13,6 +13,7 @@ pub mod compatibility;
 pub mod feed;
 mod grants;
 pub mod intents;
+pub mod kafka_settings;
 mod layout;
 pub mod listing;
 pub mod partitions;

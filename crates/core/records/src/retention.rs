@@ -44,6 +44,14 @@ impl Retention {
     /// record it defers to the namespace.
     pub const LIFTED: Option<u64> = Some(u64::MAX);
 
+    /// The same in a topic's own record, but only for as long as [Kafka's settings](crate::kafka_settings) say what it keeps.
+    pub const WAIVED: Option<u64> = Some(u64::MAX - 2);
+
+    /// Whether a limit is [`Self::LIFTED`] or [`Self::WAIVED`].
+    pub fn is_lifted(limit: Option<u64>) -> bool {
+        limit == Self::LIFTED || limit == Self::WAIVED
+    }
+
     /// It keeps everything, whatever its namespace has.
     pub const ALL_LIFTED: Self = Self {
         age_seconds: Self::LIFTED,
@@ -57,7 +65,8 @@ impl Retention {
 
     /// What is in force for a topic that has this record. No limit of the result is [`Self::LIFTED`].
     pub fn over(self, namespace: Self) -> Self {
-        let limit = |own: Option<u64>, inherited| own.or(inherited).filter(|&set| Some(set) != Self::LIFTED);
+        let limit =
+            |own: Option<u64>, inherited| own.or(inherited).filter(|&set| !Self::is_lifted(Some(set)));
         // A namespace's zero says that it keeps nothing, which a topic that has either limit of its own overrides.
         let has_own = self.age_seconds.or(self.bytes).is_some();
         let inherited = |limit: Option<u64>| limit.filter(|&limit| limit > 0 || !has_own);

@@ -37,8 +37,15 @@ fn destroys(method: &Method, route: &str) -> bool {
     const MOVES: [&str; 6] =
         ["skip", "skip_all", "expireMessages", "resetcursor", "clearBacklog", "unsubscribe"];
     // Even to remove one can drop messages, since a topic then has its namespace's.
-    const LIMITS: [&str; 6] =
-        ["retention", "messageTTL", "backlogQuota", "deduplication", "deduplicationEnabled", "limits"];
+    const LIMITS: [&str; 7] = [
+        "retention",
+        "messageTTL",
+        "kafkaSettings",
+        "backlogQuota",
+        "deduplication",
+        "deduplicationEnabled",
+        "limits",
+    ];
     let last = route.rsplit('/').next().unwrap_or_default();
     match *method {
         Method::DELETE | Method::POST | Method::PUT if LIMITS.contains(&last) => true,

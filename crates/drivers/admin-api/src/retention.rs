@@ -6,6 +6,7 @@ use axum::Json;
 use ledger::BrokerRecord;
 use metadata::catalogue::{Share, topics};
 use metadata::{cluster, limits};
+use records::kafka_settings::Changes;
 use records::{LIMITS_LEASE, Retention};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,7 +16,7 @@ use crate::api::{Api, Broker, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
 use crate::path::{NAMESPACE, Names, TOPIC};
-use crate::route::{Routes, get, lookup};
+use crate::route::{Routes, get, lookup, post};
 
 const MINUTE: u64 = 60;
 const MEGABYTE: u64 = 1 << 20;
@@ -24,6 +25,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .route(&format!("{TOPIC}/retention"), get(kept).post(keep).delete(unset_kept))
         .route(&format!("{TOPIC}/messageTTL"), get(ttl).post(set_ttl).delete(unset_ttl))
+        .route(&format!("{TOPIC}/kafkaSettings"), post(set_kafka_settings))
         .route(&format!("{NAMESPACE}/limitsHeard"), lookup(limits_heard))
 }
 
@@ -84,7 +86,7 @@ pub fn in_units(limit: i64, unit: u64) -> Option<u64> {
 
 /// The reverse of [`in_units`].
 pub fn as_pulsar_writes(limit: Option<u64>, unit: u64) -> i64 {
-    let finite = limit.filter(|_| limit != Retention::LIFTED);
+    let finite = limit.filter(|_| !Retention::is_lifted(limit));
     finite.map_or(-1, |limit| limit.div_ceil(unit).cast_signed())
 }
 
@@ -141,7 +143,7 @@ pub fn time_to_live(seconds: i64) -> Result<Option<u64>, Failure> {
 
 /// The reverse of [`time_to_live`]. It is `null` if nobody has set it.
 pub fn time_to_live_in(retention: Retention) -> Value {
-    json!(if retention.ttl_seconds == Retention::LIFTED { Some(0) } else { retention.ttl_seconds })
+    json!(if Retention::is_lifted(retention.ttl_seconds) { Some(0) } else { retention.ttl_seconds })
 }
 
 #[derive(Deserialize)]
@@ -211,6 +213,14 @@ async fn unset_ttl(api: Api, names: Names) -> Done {
     update(api, names, |own| own.ttl_seconds = None).await
 }
 
+/// What Kafka's IncrementalAlterConfigs asks for.
+async fn set_kafka_settings(api: Api, names: Names, Body(changes): Body<Changes>) -> Done {
+    check_whole(&names)?;
+    changes.check().map_err(Failure::refused)?;
+    topics::update_kafka_settings(&api.store, &names.topic.path(), &changes).await?;
+    await_change(&api, &names).await
+}
+
 pub async fn read(api: &Api, names: &Names, applied: bool) -> Result<Retention, Failure> {
     let whole = api.whole_of(&names.topic).await?;
     let own = cluster::retention(&api.store, &whole.path()).await?.unwrap_or_default();
@@ -223,9 +233,14 @@ pub async fn read(api: &Api, names: &Names, applied: bool) -> Result<Retention, 
 }
 
 pub async fn update(api: Api, names: Names, change: impl Fn(&mut Retention)) -> Done {
+    check_whole(&names)?;
+    topics::update_retention(&api.store, &names.topic.path(), change).await?;
+    await_change(&api, &names).await
+}
+
+pub fn check_whole(names: &Names) -> Result<(), Failure> {
     if names.topic.partition_index().is_some() || !names.topic.is_persistent() {
         return Err(Failure::refused("only a whole, persistent topic can have limits of its own"));
     }
-    topics::update_retention(&api.store, &names.topic.path(), change).await?;
-    await_change(&api, &names).await
+    Ok(())
 }

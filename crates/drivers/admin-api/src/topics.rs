@@ -10,8 +10,9 @@ use control::changes::{Author, growth};
 use metadata::catalogue::Work;
 use metadata::catalogue::{namespaces, topics};
 use pulsar_wire::TopicsMode;
+use records::kafka_settings::Changes;
 use records::partitions::PARTITIONS_MAX;
-use records::{Notes, TopicName};
+use records::{Notes, Retention, TopicName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use transport::credentials;
@@ -110,26 +111,43 @@ async fn look_up(api: Api, names: Names, Query(lookup): Query<Lookup>) -> Answer
 
 /// The body is the topic's properties.
 async fn create(api: Api, names: Names, Body(properties): Body<Option<Notes>>) -> Done {
-    create_with(&api, &names.topic, 0, properties).await
+    create_with(&api, &names.topic, 0, properties.unwrap_or_default(), Retention::default()).await
 }
 
 #[derive(Deserialize)]
 struct Partitioning {
     partitions: Lenient<u32>,
     properties: Option<Notes>,
+    /// What Kafka's CreateTopics brings.
+    #[serde(default, rename = "kafkaSettings")]
+    settings: Changes,
 }
 
 /// Tools send a bare number, or an object.
 async fn create_partitioned(api: Api, names: Names, Body(body): Body<Value>) -> Done {
     let body = if body.is_object() { body } else { json!({ "partitions": body }) };
-    let Partitioning { partitions: Lenient(partitions), properties } = input::from_json(&body)?;
+    let Partitioning { partitions: Lenient(partitions), properties, settings } = input::from_json(&body)?;
     if partitions == 0 {
         return Err(Failure::new(StatusCode::NOT_ACCEPTABLE, "a partitioned topic needs a partition"));
     }
-    create_with(&api, &names.topic, partitions, properties).await
+    settings.check().map_err(Failure::refused)?;
+    let mut properties = properties.unwrap_or_default();
+    let own = settings.create(&mut properties);
+    if own == Retention::default() {
+        return create_with(&api, &names.topic, partitions, properties, own).await;
+    }
+    crate::retention::check_whole(&names)?;
+    create_with(&api, &names.topic, partitions, properties, own).await?;
+    crate::retention::await_change(&api, &names).await
 }
 
-async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: Option<Notes>) -> Done {
+async fn create_with(
+    api: &Api,
+    topic: &TopicName,
+    partitions: u32,
+    properties: Notes,
+    own: Retention,
+) -> Done {
     if topic.partition_index().is_some() {
         if api.members(topic).await.is_ok() {
             return Err(Failure::conflict(format!("the partition {topic} already exists")));
@@ -140,8 +158,9 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: 
         topic.partition(PARTITIONS_MAX).map_err(Failure::refused)?;
     }
     namespaces::policies(&api.store, topic.namespace()).await?;
-    let (path, properties) = (topic.path(), properties.unwrap_or_default());
-    api.after_deletion(topic, || topics::create_with(&api.store, &path, partitions, &properties)).await?;
+    let path = topic.path();
+    api.after_deletion(topic, || topics::create_with(&api.store, &path, partitions, &properties, own))
+        .await?;
     DONE
 }
 

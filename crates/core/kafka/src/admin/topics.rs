@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 use records::TopicName;
 use serde_json::{Value, json};
 
-use super::configs::Configs;
+use super::configs::changes_in;
 use super::script::{Script, Scripts, own_topic, partitions_of};
 use crate::call::Call;
 use crate::context::Cx;
@@ -46,10 +46,7 @@ fn creation(topic: TopicName, asked: &CreatableTopic, only_validates: bool) -> R
         count @ 1.. => count as usize,
         _ => return Err(Fault::new(Code::InvalidPartitions, "a topic needs a partition")),
     };
-    let mut configs = Configs::default();
-    for config in &asked.configs {
-        configs.set(&config.name, config.value.as_deref())?;
-    }
+    let settings = changes_in(asked.configs.iter().map(|it| Ok((it.name.as_str(), it.value.as_deref()))))?;
     if only_validates {
         return Ok(partitions_of(&topic).finally(|found| {
             Script::Done(match found {
@@ -59,15 +56,9 @@ fn creation(topic: TopicName, asked: &CreatableTopic, only_validates: bool) -> R
             })
         }));
     }
-    let body = json!({ "partitions": partitions, "properties": configs.properties() });
-    Ok(Script::ask("PUT", &topic, "/partitions", body).then(move |_| {
-        configs.enforce(&Configs::default(), &topic).finally(move |outcome| match outcome {
-            Ok(()) => Script::Done(Ok(())),
-            // Left as it is, it would keep less than its creator believes once a second attempt has found it there.
-            Err(fault) => Script::ask("DELETE", &topic, "/partitions", Value::Null)
-                .finally(|_| Script::Done(Err(fault))),
-        })
-    }))
+    // In two requests it could be left keeping less than its creator believes, whose next attempt would find it there.
+    let body = json!({ "partitions": partitions, "kafkaSettings": settings });
+    Ok(Script::ask("PUT", &topic, "/partitions", body).ignore())
 }
 
 pub fn grow(head: Head, request: CreatePartitionsRequest, login: &Login, cx: &mut Cx) -> Box<dyn Call> {

@@ -605,3 +605,31 @@ async fn restored_deduplication_is_confirmed_only_by_turning_it_on_or_by_confirm
         assert_eq!(waiting().await, None);
     }
 }
+
+fn kafka_setting(name: &str, value: &str) -> records::kafka_settings::Changes {
+    records::kafka_settings::Changes([(name.into(), Some(value.into()))].into())
+}
+
+#[tokio::test]
+async fn a_topic_is_created_with_its_retention_in_one_write_and_deleting_it_refunds_both() {
+    let (store, mut properties) = (store(), records::Notes::new());
+    let own = kafka_setting("cleanup.policy", "compact").create(&mut properties);
+    topics::create_with(&store, TOPIC, 2, &properties, own).await.unwrap();
+    let listed = store.get::<u32>(crate::key::topic(TOPIC)).await.unwrap().unwrap();
+    let kept = store.get::<records::Retention>(crate::key::retention(TOPIC)).await.unwrap().unwrap();
+    assert_eq!((kept.revision, kept.value), (listed.revision, own));
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    assert_eq!(quota::report(&store, "harbor/east").await.unwrap().used, Amounts::default());
+}
+
+#[tokio::test]
+async fn of_two_changes_of_kafkas_settings_at_once_neither_undoes_the_other() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let compact = kafka_setting("cleanup.policy", "compact");
+    let first = async || topics::update_kafka_settings(&store, TOPIC, &compact).await.unwrap();
+    let overtaken = Overtaken(&store, Cell::new(Some(first)));
+    topics::update_kafka_settings(&overtaken, TOPIC, &kafka_setting("retention.ms", "1")).await.unwrap();
+    let kept = crate::cluster::retention(&store, TOPIC).await.unwrap().unwrap().in_force();
+    assert_eq!((kept.age_seconds, topics::properties(&store, TOPIC).await.unwrap().len()), (None, 2));
+}

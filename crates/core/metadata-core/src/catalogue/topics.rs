@@ -5,6 +5,7 @@
 use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
 use records::intents::IntentId;
+use records::kafka_settings::Changes;
 use records::partitions::{check_count, partition_of};
 use records::quota::Amounts;
 use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
@@ -103,22 +104,29 @@ fn may_appear(topic: &str) -> bool {
 
 /// Creates a topic, which with zero partitions is a plain one.
 pub async fn create(store: &impl CatalogueStore, topic: &str, partitions: u32) -> Result<(), Failure> {
-    create_with(store, topic, partitions, &Notes::new()).await
+    create_with(store, topic, partitions, &Notes::new(), Retention::default()).await
 }
 
-/// Creates a topic together with its properties, which count against the quota.
+/// Creates a topic together with its properties and its own limits, which count against the quota.
 pub async fn create_with(
     store: &impl CatalogueStore,
     topic: &str,
     partitions: u32,
     properties: &Notes,
+    retention: Retention,
 ) -> Result<(), Failure> {
     check_count(partitions)?;
+    check_size(properties)?;
     while Standing::settled(store, topic).await?.record.is_none() {
         let mut change = creation(store, topic, partitions).await?;
         if !properties.is_empty() {
             change.txn.then.push(Op::put(key::notes(topic), properties));
             change.charge = change.charge + cost_of_properties(topic, properties);
+        }
+        if retention != Retention::default() {
+            let before = store.get(key::retention(topic)).await?;
+            change =
+                change.and(limits_change(store, topic, before.as_ref(), &retention, LimitKinds::NONE).await?);
         }
         if store.commit(namespace_of(topic), change).await? {
             return Ok(());
@@ -148,19 +156,70 @@ pub async fn update_properties(
         if after == before {
             return Ok(());
         }
-        if bytes_of(&after) > NOTES_BYTES_MAX {
-            return Err(
-                Refusal::OverLimit(format!("a topic's properties may have {NOTES_BYTES_MAX} bytes")).into()
-            );
+        let change = properties_change(topic, record.revision, &noted, &after)?;
+        if store.commit(namespace_of(topic), change).await? {
+            return Ok(());
         }
-        let cost =
-            |all: &Notes| if all.is_empty() { Amounts::default() } else { cost_of_properties(topic, all) };
-        let write =
-            if after.is_empty() { Op::Delete(key::notes(topic)) } else { Op::put(key::notes(topic), &after) };
-        let txn = Txn::of([write])
-            .guarded(key::topic(topic), record.revision)
-            .guarded(key::notes(topic), revision_of(&noted));
-        if store.commit(namespace_of(topic), Change { txn, charge: cost(&after) - cost(&before) }).await? {
+    }
+}
+
+fn check_size(properties: &Notes) -> Result<(), Refusal> {
+    let too_large = || Refusal::OverLimit(format!("a topic's properties may have {NOTES_BYTES_MAX} bytes"));
+    (bytes_of(properties) <= NOTES_BYTES_MAX).then_some(()).ok_or_else(too_large)
+}
+
+/// Replaces the properties of the topic whose record has this revision.
+fn properties_change(
+    topic: &str,
+    revision: Revision,
+    before: &Option<Versioned<Notes>>,
+    after: &Notes,
+) -> Result<Change, Refusal> {
+    check_size(after)?;
+    let cost = |all: &Notes| if all.is_empty() { Amounts::default() } else { cost_of_properties(topic, all) };
+    let write =
+        if after.is_empty() { Op::Delete(key::notes(topic)) } else { Op::put(key::notes(topic), after) };
+    let txn =
+        Txn::of([write]).guarded(key::topic(topic), revision).guarded(key::notes(topic), revision_of(before));
+    Ok(Change { txn, charge: cost(after) - before.as_ref().map(|it| cost(&it.value)).unwrap_or_default() })
+}
+
+/// Replaces a topic's own limits. The `untouched` ones stay unconfirmed, if they are.
+async fn limits_change(
+    store: &impl Store,
+    topic: &str,
+    before: Option<&Versioned<Retention>>,
+    after: &Retention,
+    untouched: LimitKinds,
+) -> Result<Change, Failure> {
+    let charge = if before.is_none() { Amounts::of_policy(topic) } else { Amounts::default() };
+    Ok(Change { txn: limits::replace(store, topic, before, after, untouched).await?, charge })
+}
+
+/// Changes a topic's settings in Kafka's words. Its properties and its limits change together or not at all.
+pub async fn update_kafka_settings(
+    store: &impl CatalogueStore,
+    topic: &str,
+    changes: &Changes,
+) -> Result<(), Failure> {
+    loop {
+        let keys = [key::topic(topic), key::notes(topic), key::retention(topic)];
+        let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
+        let record = read.record::<u32>(0)?.ok_or_else(|| missing(topic))?;
+        let (noted, before) = (read.record::<Notes>(1)?, read.record::<Retention>(2)?);
+        let mut properties = noted.as_ref().map(|noted| noted.value.clone()).unwrap_or_default();
+        let untouched = LimitKinds::untouched_by(|probe| changes.apply(&mut properties.clone(), probe));
+        let earlier = before.as_ref().map(|before| before.value).unwrap_or_default();
+        let mut retention = earlier;
+        changes.apply(&mut properties, &mut retention);
+        let mut change = properties_change(topic, record.revision, &noted, &properties)?;
+        // A limit that is set to the value which it had is thereby confirmed.
+        if retention != earlier || (before.is_some() && untouched != LimitKinds::ALL) {
+            change = change.and(limits_change(store, topic, before.as_ref(), &retention, untouched).await?);
+        } else {
+            change.txn = change.txn.guarded(key::retention(topic), revision_of(&before));
+        }
+        if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }
@@ -315,12 +374,11 @@ pub async fn update_retention(
         let before = read.record::<Retention>(1)?;
         let mut retention = before.as_ref().map(|before| before.value).unwrap_or_default();
         change(&mut retention);
-        let txn =
-            limits::replace(store, topic, before.as_ref(), &retention, LimitKinds::untouched_by(&change))
-                .await?
-                .guarded(key::topic(topic), record.revision);
-        let charge = if before.is_none() { Amounts::of_policy(topic) } else { Amounts::default() };
-        if store.commit(namespace_of(topic), Change { txn, charge }).await? {
+        let mut change =
+            limits_change(store, topic, before.as_ref(), &retention, LimitKinds::untouched_by(&change))
+                .await?;
+        change.txn = change.txn.guarded(key::topic(topic), record.revision);
+        if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }

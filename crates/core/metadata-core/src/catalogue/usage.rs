@@ -30,6 +30,14 @@ pub struct Change {
 pub type Verdict = Result<bool, Refusal>;
 
 impl Change {
+    /// Both as one. Neither may have anything to do `otherwise`.
+    pub(super) fn and(mut self, other: Self) -> Self {
+        self.txn.guards.extend(other.txn.guards);
+        self.txn.contents.extend(other.txn.contents);
+        self.txn.then.extend(other.txn.then);
+        Self { charge: self.charge + other.charge, ..self }
+    }
+
     /// What it adds to its namespace's usage.
     pub fn charge(&self) -> Amounts {
         self.charge
