@@ -137,6 +137,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Kafka group did not hold all its partitions](a-kafka-group-did-not-hold-all-its-partitions.md)
 - [A Kafka group got expired records](a-kafka-group-got-expired-records.md)
 - [A Kafka group's holds did not follow its records](a-kafka-groups-holds-did-not-follow-its-records.md)
+- [A Kafka group's members grew without a limit](a-kafka-groups-members-grew-without-a-limit.md)
+- [A Kafka group's successor knew members that had gone](a-kafka-groups-successor-knew-members-that-had-gone.md)
 - [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
@@ -328,6 +330,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A starting broker sent MQTT.js away for good](a-refusal-sent-mqttjs-away-for-good.md)
 - [A starved thread missed a hang-up](a-starved-thread-missed-a-hang-up.md)
 - [A state ledger that could not be true ended the broker](topic-starts-in-the-future.md)
+- [A static leader missed added partitions](a-static-leader-missed-added-partitions.md)
 - [A storage node took another build's files for damage](unreadable-files-taken-for-damage.md)
 - [A store that refuses missing objects stopped uploads and restores](a-refusal-hid-a-missing-object.md)
 - [A stray file kept a retired token key valid](a-stray-file-kept-a-retired-key.md)
@@ -391,6 +394,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Acks used up the reserve while the bucket was down](a-buckets-outage-used-up-the-reserve.md)
 - [Adding partitions dropped Python's confirmed messages](growth-dropped-pythons-messages.md)
 - [Admin requests had no bound](admin-requests-had-no-bound.md)
+- [Admins never found a Kafka group that had moved](admins-never-found-a-moved-kafka-group.md)
 - [After a crash, holes were taken for damage](holes-were-taken-for-damage.md)
 - [After a growth, one HTTP producer's name was another's](http-names-collided-after-a-growth.md)
 - [After a rack was lost, a restart of etcd stopped all takeovers](a-lost-rack-stopped-a-cold-start.md)
@@ -417,6 +421,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [An ack covered a message that a transaction held](an-ack-covered-a-held-message.md)
 - [An ack was refused once its ID had been packed into 64 bits](a-packed-id-was-refused.md)
 - [An acked order came again on a live connection](an-acked-order-came-again.md)
+- [An admin took a new Kafka group](an-admin-took-a-new-kafka-group.md)
 - [An admission read two moments](an-admission-read-two-moments.md)
 - [An admitted change of schema gave consumers wrong values](a-changed-schema-gave-wrong-values.md)
 - [An alias made a packet too large, and a refused message was released](an-alias-made-a-packet-too-large.md)
@@ -666,6 +671,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The last member saved the catalogue alone](the-last-member-saved-alone.md)
 - [The last message ID named a chunk of an unfinished message](last-id-named-an-unfinished-message.md)
 - [The level made a restored catalogue look newer than its copies](the-level-made-a-restored-catalogue-look-new.md)
+- [The list of Kafka's groups was silently short](the-list-of-kafkas-groups-was-silently-short.md)
 - [The loss of a generation with very many topics could not be accepted](a-large-loss-could-not-be-accepted.md)
 - [The new rules for held messages stalled workers](the-rules-for-held-messages-stalled-workers.md)
 - [The next chunk completed a torn header, and was hidden by it](the-next-chunk-completed-a-torn-header.md)

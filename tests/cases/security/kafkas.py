@@ -40,8 +40,8 @@ def kafka_tokens(_folder):
                 record = consumer.poll(PATIENCE)
                 return record and (record.error().code() if record.error() else record.value())
 
-        def commit(token):
-            with contextlib.closing(Consumer(settings(token, **{"group.id": "billing"}))) as consumer:
+        def commit(token, group="billing"):
+            with contextlib.closing(Consumer(settings(token, **{"group.id": group}))) as consumer:
                 return code_of(lambda: consumer.commit(offsets=[TopicPartition("scans", 0, 1)], asynchronous=False))
 
         def create(token):
@@ -65,6 +65,9 @@ def kafka_tokens(_folder):
             "a new group": (commit(billing), None),
             "another's group": (commit(other), KafkaError.GROUP_AUTHORIZATION_FAILED),
             "an admin's commit": (commit(keeper), None),
+            "a stranger in a prepared group": ((commit(keeper, "audit"), commit(cluster.token("van", "freight/eu/orders=consume"), "audit")), (None, KafkaError.GROUP_AUTHORIZATION_FAILED)),
+            "its application": (commit(other, "audit"), None),
+            "a latecomer": (commit(billing, "audit"), KafkaError.GROUP_AUTHORIZATION_FAILED),
             "a reader's new topic": (create(billing), KafkaError.TOPIC_AUTHORIZATION_FAILED),
             "an admin's": (create(keeper), None),
         }

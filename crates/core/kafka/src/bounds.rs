@@ -147,6 +147,7 @@ counted! {
 
 // A client names all its topics in one request for metadata, which drops repeats itself and asks about a few at a time.
 impl Bounded for m::MetadataRequest {}
+impl Bounded for m::ApiVersionsRequest {}
 impl Bounded for m::FindCoordinatorRequest {}
 impl Bounded for m::HeartbeatRequest {}
 impl Bounded for m::InitProducerIdRequest {}

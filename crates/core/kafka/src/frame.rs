@@ -130,12 +130,14 @@ impl Frame {
         let (key, head) =
             (header.get_i16(), Head { version: header.get_i16(), correlation: header.get_i32() });
         let end = Some(HEADER_BYTES + header.get_i16().max(0) as usize).filter(|&end| end <= whole.len())?;
+        // No other call is offered in a version whose header ends with tagged fields, and no client sends any.
+        let tags = usize::from(key == ApiKey::ApiVersions as i16 && head.version >= 3 && end < whole.len());
         Some(Self {
             whole: whole.clone(),
             key,
             head,
             client: whole.slice(HEADER_BYTES..end),
-            body: whole.slice(end..),
+            body: whole.slice(end + tags..),
             piece: None,
         })
     }

@@ -28,6 +28,8 @@ pub struct Login {
     mechanism: Option<&'static str>,
     /// Whether its next frame is that mechanism's message, with no request around it.
     pub awaits_bare_token: bool,
+    /// False once it has named itself as something else.
+    pub may_be_librdkafka: bool,
 }
 
 impl Login {
@@ -40,6 +42,7 @@ impl Login {
             is_complete: false,
             mechanism: None,
             awaits_bare_token: false,
+            may_be_librdkafka: true,
         }
     }
 

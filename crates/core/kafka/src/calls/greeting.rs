@@ -3,8 +3,8 @@
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{
-    ApiKey, ApiVersionsResponse, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest,
-    SaslHandshakeResponse,
+    ApiKey, ApiVersionsRequest, ApiVersionsResponse, SaslAuthenticateRequest, SaslAuthenticateResponse,
+    SaslHandshakeRequest, SaslHandshakeResponse,
 };
 use security::TokenKeys;
 
@@ -66,6 +66,12 @@ pub fn greet(
             let is_offered =
                 OFFERED.iter().any(|&(it, first, last)| it == key && (first..=last).contains(&head.version));
             Ok(Reply::from(if is_offered {
+                let ApiVersionsRequest {
+                    client_software_name: name, client_software_version: version, ..
+                } = frame.decode().unwrap_or_default();
+                // Its wrappers give their own names.
+                let has = |part| name.contains(part) || version.contains(part);
+                login.may_be_librdkafka = name.is_empty() || has("rdkafka") || has("confluent");
                 head.answer(&answer)
             } else {
                 // Every client reads that, and asks again in a version that it lists.

@@ -193,6 +193,9 @@ impl Commit {
         }
         if self.asked.iter().flatten().any(Result::is_ok) {
             self.stand_ins.values().flatten().for_each(|claim| claim.stand_in(at));
+            if !at.is_admins() {
+                at.adopt();
+            }
             let group = at.group();
             group.held_generation = is_whole.then_some(group.membership.group().generation);
         }

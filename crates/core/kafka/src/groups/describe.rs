@@ -12,6 +12,7 @@ use kafka_protocol::messages::{
     FindCoordinatorRequest, FindCoordinatorResponse, GroupId, ListGroupsResponse,
 };
 use ledger::Time;
+use records::{HOMES, TopicName};
 use topics::stored::SavedMember;
 
 use super::deletion::Deletion;
@@ -29,6 +30,8 @@ use crate::session::Session;
 
 /// For how long an answer waits for a home to have an owner, and how often it looks.
 const OWNER_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(10));
+/// For how long after groups have left a lane their new one may have answered the same tool without them.
+const MOVE_DOUBT: Duration = Duration::from_secs(1);
 
 pub struct FindCoordinator {
     head: Head,
@@ -71,16 +74,35 @@ impl Call for FindCoordinator {
     }
 }
 
-/// A tool asks every broker, and each names the groups that it has.
-pub struct ListGroups(pub Head);
+/// A tool asks every broker, and each names the groups that it has. So a lane that cannot tell that every other group is
+/// named elsewhere gives an error, after waiting until the deadline.
+pub struct ListGroups(pub Head, pub Option<Time>);
 
 impl Call for ListGroups {
     fn poll(&mut self, session: &mut Session, homes: &mut Homes, cx: &mut Cx) -> Option<Reply> {
+        let is_placed = |home| {
+            cx.lane.claim_for(&home)
+                || cx.lane.lane_for(&home).is_some_and(|it| Some(it) != cx.lane.own_address())
+        };
+        let all_are_placed =
+            (0..HOMES).map(TopicName::of_home).map(is_placed).fold(true, |all, one| all & one);
         homes.review(cx);
+        let refuse = |code: Code| {
+            Some(self.0.answer(&ListGroupsResponse::default().with_error_code(code.code())).into())
+        };
+        if homes.lost_at.is_some_and(|lost_at| cx.now() < lost_at + MOVE_DOUBT) {
+            // After the usual code a client would ask only this lane again.
+            return refuse(Code::NotCoordinator);
+        }
+        if !all_are_placed {
+            cx.wake_after(OWNER_WAIT.1);
+            return refuse(Code::CoordinatorLoadInProgress)
+                .filter(|_| cx.is_overdue(&mut self.1, OWNER_WAIT.0));
+        }
         let prefix = format!("{}/", session.login.namespace());
         let own = homes
             .beginning_with(&prefix)
-            .filter(|(key, group)| key_of(split(key).1, session).is_ok() && may_use(group, session));
+            .filter(|(key, group)| key_of(split(key).1, session).is_ok() && may_use(key, group, session, cx));
         let groups = own.map(|(key, group)| {
             ListedGroup::default()
                 .with_group_id(text(split(key).1).into())

@@ -18,6 +18,7 @@ use topics::stored::{SavedGroup, SavedMember};
 
 use super::visit::{Answers, AtHome, Errand, code_of};
 use crate::frame::Head;
+use crate::homes::bytes_of;
 use crate::homes::membership::Phase;
 use crate::names::text;
 
@@ -30,16 +31,18 @@ const NAME_BYTES_MAX: usize = 255;
 pub struct Join {
     request: JoinGroupRequest,
     client: String,
-    /// Once it has joined: its ID, and whether it has taken its earlier run's place.
-    joined: Option<(SmolStr, bool)>,
+    /// Its ID, once it has joined.
+    id: Option<SmolStr>,
+    /// Its answer, once the rebalance has come so far.
+    answer: Option<JoinGroupResponse>,
 }
 
 impl Join {
     pub fn new(request: JoinGroupRequest, client: String) -> Self {
-        Self { request, client, joined: None }
+        Self { request, client, id: None, answer: None }
     }
 
-    fn join(&self, at: &mut AtHome) -> Result<(SmolStr, bool), Code> {
+    fn join(&self, at: &mut AtHome) -> Result<SmolStr, Code> {
         let (request, is_new) = (&self.request, self.request.member_id.is_empty());
         if !SESSION_MILLIS.contains(&request.session_timeout_ms) {
             return Err(Code::InvalidSessionTimeout);
@@ -73,10 +76,40 @@ impl Join {
             assignment: Bytes::new(),
         };
         let (now, group) = (at.cx.now(), at.group());
-        if is_new && !group.has_room_for(1, member.protocols.iter().map(|(_, bytes)| bytes.len()).sum()) {
-            return Err(at.cx.report_shortage("memory for another member"));
+        let had = group.membership.predecessor(&member).map(bytes_of);
+        if !group.has_room_for(usize::from(had.is_none()), bytes_of(&member).saturating_sub(had.unwrap_or(0)))
+        {
+            return Err(at.cx.report_shortage("memory for a member"));
         }
-        Ok((id, group.membership.join(member, is_new, &request.protocol_type, now)?))
+        group.membership.join(member, is_new, &request.protocol_type, now)?;
+        at.adopt();
+        Ok(id)
+    }
+
+    fn await_generation(&mut self, at: &mut AtHome) -> Poll<Result<JoinGroupResponse, Code>> {
+        let id = match &self.id {
+            Some(id) => id.clone(),
+            None => self.id.insert(self.join(at)?).clone(),
+        };
+        let (now, membership) = (at.cx.now(), &mut at.group().membership);
+        if !membership.await_generation(&id, self.request.group_instance_id.as_deref(), now)? {
+            return at.await_change();
+        }
+        let group = membership.group();
+        let leader = &group.members[0].id;
+        let describe = |member: &SavedMember| {
+            let described = JoinGroupResponseMember::default().with_member_id(text(&member.id));
+            described
+                .with_group_instance_id(member.instance.as_deref().map(text))
+                .with_metadata(metadata_of(member, group))
+        };
+        let answer = JoinGroupResponse::default()
+            .with_generation_id(group.generation)
+            .with_protocol_name(Some(text(&group.protocol)))
+            .with_leader(text(leader))
+            .with_member_id(text(&id))
+            .with_members(group.members.iter().filter(|_| *leader == id).map(describe).collect());
+        Poll::Ready(Ok(answer))
     }
 }
 
@@ -88,31 +121,14 @@ impl Errand for Join {
     }
 
     fn poll(&mut self, at: &mut AtHome) -> Poll<Result<JoinGroupResponse, Code>> {
-        let (id, has_returned) = match &self.joined {
-            Some(joined) => joined.clone(),
-            None => self.joined.insert(self.join(at)?).clone(),
-        };
-        let (now, membership) = (at.cx.now(), &mut at.group().membership);
-        if !membership.await_generation(&id, self.request.group_instance_id.as_deref(), now)? {
-            return at.await_change();
+        if self.answer.is_none() {
+            self.answer = Some(ready!(self.await_generation(at))?);
         }
-        let group = membership.group();
-        // A leader whose group is stable already would hand in assignments that nobody gets.
-        let leader = Some(&group.members[0].id)
-            .filter(|&leader| !(has_returned && *leader == id && membership.phase() == Phase::Settled));
-        let describe = |member: &SavedMember| {
-            let described = JoinGroupResponseMember::default().with_member_id(text(&member.id));
-            described
-                .with_group_instance_id(member.instance.as_deref().map(text))
-                .with_metadata(metadata_of(member, group))
-        };
-        let answer = JoinGroupResponse::default()
-            .with_generation_id(group.generation)
-            .with_protocol_name(Some(text(&group.protocol)))
-            .with_leader(text(leader.map_or("none", SmolStr::as_str)))
-            .with_member_id(text(&id))
-            .with_members(group.members.iter().filter(|_| leader == Some(&id)).map(describe).collect());
-        Poll::Ready(Ok(answer))
+        // A successor that knew only a static member's earlier ID would fence it, which ends its client.
+        if self.request.group_instance_id.is_some() && self.request.member_id.is_empty() {
+            ready!(at.confirm())?;
+        }
+        Poll::Ready(Ok(self.answer.take().expect("it has just been made")))
     }
 }
 
@@ -158,6 +174,14 @@ impl Errand for Sync {
     fn poll(&mut self, at: &mut AtHome) -> Poll<Result<Bytes, Code>> {
         let (request, now) = (&self.request, at.cx.now());
         if self.assignment.is_none() {
+            let group = at.group();
+            let had: usize = group.membership.group().members.iter().map(|it| it.assignment.len()).sum();
+            let brought: usize = request.assignments.iter().map(|it| it.assignment.len()).sum();
+            if !group.has_room_for(0, brought.saturating_sub(had)) {
+                at.cx.report_shortage("memory for its assignments");
+                // Java's consumer would end at the code that other calls get for a shortage.
+                return Poll::Ready(Err(Code::CoordinatorNotAvailable));
+            }
             let member = (request.member_id.as_str(), request.group_instance_id.as_deref());
             let all = request.assignments.iter().map(|it| (it.member_id.as_str(), &it.assignment));
             self.assignment = at.group().membership.sync(member, request.generation_id, all, now)?;
@@ -212,7 +236,8 @@ impl Answers for Heartbeat {
     }
 }
 
-pub struct Leave(LeaveGroupRequest);
+/// A request, and each member's answer once they have left.
+pub struct Leave(LeaveGroupRequest, Option<Vec<MemberResponse>>);
 
 impl Leave {
     /// The version from which a request names several members.
@@ -222,7 +247,7 @@ impl Leave {
         if version < Self::LISTS_FROM {
             request.members = vec![MemberIdentity::default().with_member_id(request.member_id.clone())];
         }
-        Self(request)
+        Self(request, None)
     }
 }
 
@@ -240,7 +265,9 @@ impl Errand for Leave {
             let answer = MemberResponse::default().with_member_id(member.member_id.clone());
             answer.with_group_instance_id(member.group_instance_id.clone()).with_error_code(code_of(&outcome))
         });
-        Poll::Ready(Ok(each.collect()))
+        let answers = self.1.get_or_insert_with(|| each.collect());
+        ready!(at.confirm())?;
+        Poll::Ready(Ok(std::mem::take(answers)))
     }
 }
 

@@ -32,7 +32,7 @@ pub fn begin(key: ApiKey, frame: &Frame) -> Result<Box<dyn Call>, String> {
         ApiKey::OffsetDelete => Visit::boxed(head, deletion::DeleteOffsets::new(frame.decode()?)),
         ApiKey::DeleteGroups => describe::delete(head, frame.decode()?),
         ApiKey::DescribeGroups => describe::describe(head, frame.decode()?),
-        ApiKey::ListGroups => Box::new(describe::ListGroups(head)),
+        ApiKey::ListGroups => Box::new(describe::ListGroups(head, None)),
         _ => unreachable!("{key:?} is offered, so something must carry it out"),
     })
 }

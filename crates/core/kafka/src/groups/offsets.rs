@@ -18,6 +18,7 @@ use super::visit::{Answers, AtHome, Errand, code_of};
 use crate::frame::Head;
 use crate::homes::holds::letter;
 use crate::names::text;
+use crate::session::Session;
 
 /// For how long the offsets wait for their topics' owners. After that the client must ask again.
 const VERIFICATION_WAIT: Duration = Duration::from_secs(3);
@@ -92,9 +93,10 @@ impl Errand for FetchOffsets {
 
 impl Answers for FetchOffsets {
     /// librdkafka does not ask again after these codes. Its member would keep its partitions and read nothing, since a
-    /// coordinator's move causes no rebalance. Every client asks again when its connection ends.
-    fn hangs_up_at(code: Code) -> bool {
-        code.is_retriable() && !probe::planted(Bug::OffsetsRefusedByCode)
+    /// coordinator's move causes no rebalance. It asks again when its connection ends. Other clients need
+    /// the code, or they would never look for the new coordinator.
+    fn hangs_up_at(code: Code, session: &Session) -> bool {
+        code.is_retriable() && session.login.may_be_librdkafka && !probe::planted(Bug::OffsetsRefusedByCode)
     }
 
     fn answer(&self, head: Head, outcome: Result<Commits, Code>) -> Vec<u8> {

@@ -26,6 +26,8 @@ const HOME_WAIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_
 /// For how long it waits for storage, or for the owners of topics. Clients wait half a minute.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 const NAME_BYTES_MAX: usize = 512;
+/// The owner of a group that an admin has prepared for an application. No token has such a subject.
+const NOBODY_YET: &str = "\0";
 
 /// A call about one group.
 pub trait Errand: Send {
@@ -41,7 +43,7 @@ pub trait Errand: Send {
 /// An errand that is a whole request.
 pub trait Answers: Errand {
     /// Whether the connection is closed in place of an answer with this code.
-    fn hangs_up_at(_: Code) -> bool {
+    fn hangs_up_at(_: Code, _: &Session) -> bool {
         false
     }
 
@@ -62,7 +64,21 @@ pub struct AtHome<'a, 'b> {
 impl AtHome<'_, '_> {
     /// The group, which is made if it is new.
     pub fn group(&mut self) -> &mut Group {
-        self.homes.group_for(self.key, self.session.login.subject(), self.cx)
+        let subject = if self.is_admins() { NOBODY_YET } else { self.session.login.subject() };
+        self.homes.group_for(self.key, subject, self.cx)
+    }
+
+    /// Whether the caller may be an admin that acts for another subject.
+    pub fn is_admins(&self) -> bool {
+        !self.session.login.subject().is_empty() && self.session.login.may_somewhere(&[Right::Admin])
+    }
+
+    /// Makes the caller the group's owner, if it has none yet.
+    pub fn adopt(&mut self) {
+        let group = self.homes.group(self.key).map(|group| &mut group.membership);
+        if let Some(membership) = group.filter(|it| it.group().subject == NOBODY_YET) {
+            membership.set_subject(self.session.login.subject());
+        }
     }
 
     /// Whether it has a member or an offset. One that has only holds to end has been deleted.
@@ -168,7 +184,7 @@ impl<E: Errand> Visit<E> {
             }
             Poll::Ready(_) | Poll::Pending => return Poll::Ready(Err(Code::NotCoordinator)),
         };
-        if homes.group(key).is_some_and(|group| !may_use(group, session)) {
+        if homes.group(key).is_some_and(|group| !may_use(key, group, session, cx)) {
             let reason = format!("the group {key} belongs to another subject");
             cx.sockets.log_forbidden(session.client, session.login.subject(), &reason);
             return Poll::Ready(Err(Code::GroupAuthorizationFailed));
@@ -190,7 +206,7 @@ impl<E: Answers> Call for (Head, Visit<E>) {
     fn poll(&mut self, session: &mut Session, homes: &mut Homes, cx: &mut Cx) -> Option<Reply> {
         let Poll::Ready(outcome) = self.1.poll(session, homes, cx) else { return None };
         Some(match outcome {
-            Err(code) if E::hangs_up_at(code) => {
+            Err(code) if E::hangs_up_at(code, session) => {
                 Reply { frame: Vec::new(), farewell: Some(format!("it is to ask again, after {code}")) }
             }
             outcome => self.1.errand.answer(self.0, outcome).into(),
@@ -242,10 +258,18 @@ pub fn key_of(name: &str, session: &Session) -> Result<SmolStr, Code> {
 }
 
 /// A group belongs to the subject that has made it, and to the admins of its namespace. One from before the cluster had
-/// tokens is anybody's.
-pub fn may_use(group: &Group, session: &Session) -> bool {
-    let owner = &group.membership.group().subject;
-    owner.is_empty() || owner == session.login.subject() || session.login.may_everywhere(&[Right::Admin])
+/// tokens is anybody's. One that an admin has prepared is open to whoever may read all its topics.
+pub fn may_use(key: &str, group: &Group, session: &Session, cx: &mut Cx) -> bool {
+    let (owner, login) = (&group.membership.group().subject, &session.login);
+    if owner != NOBODY_YET {
+        return owner.is_empty() || owner == login.subject() || login.may_everywhere(&[Right::Admin]);
+    }
+    let store = cx.lane.group_store(&home_of(key)).expect("it has been entered");
+    store.groups().get(key).is_none_or(|stored| {
+        let released = stored.releases().values().map(|it| &it.topic);
+        let mut topics = stored.commits().values().map(|it| &it.topic).chain(released);
+        topics.all(|topic| login.may(topic, &[Right::Consume, Right::Admin]))
+    })
 }
 
 /// Zero if there is no error.

@@ -40,15 +40,22 @@ pub struct Membership {
     phase: Phase,
     has_changed: bool,
     is_unsaved: bool,
+    /// The IDs that have ended since a successor was last told.
+    gone: Vec<SmolStr>,
 }
 
 impl Membership {
     /// Each member gets a whole session's time to find the group's new home.
-    pub fn load(group: SavedGroup, now: Time) -> Self {
+    pub fn load(group: SavedGroup, must_rebalance: bool, now: Time) -> Self {
         let presence =
             |member| Presence { expires_at: now + session_of(member), has_joined: false, knows_its_id: true };
         let presences = group.members.iter().map(presence).collect();
-        Self { group, presences, phase: Phase::Settled, has_changed: false, is_unsaved: false }
+        let (phase, gone) = (Phase::Settled, Vec::new());
+        let mut loaded = Self { group, presences, phase, has_changed: false, is_unsaved: false, gone };
+        if must_rebalance && !loaded.presences.is_empty() {
+            loaded.rebalance(now);
+        }
+        loaded
     }
 
     pub fn group(&self) -> &SavedGroup {
@@ -70,15 +77,26 @@ impl Membership {
         is_due.then(|| self.group.clone())
     }
 
-    /// Takes a member that joins, and `is_new` if it has just been given its ID. Returns whether it has taken the place of
-    /// its own earlier run without a rebalance. It must then not believe that it leads, or it would assign in vain.
-    pub fn join(
-        &mut self,
-        mut member: SavedMember,
-        is_new: bool,
-        kind: &str,
-        now: Time,
-    ) -> Result<bool, Code> {
+    /// The members that have gone or been replaced. A successor must know of them even in the middle of a rebalance, or it
+    /// would wait for one that has left, and fence a static one for the sake of its own earlier run.
+    pub fn take_gone(&mut self) -> Vec<SmolStr> {
+        std::mem::take(&mut self.gone)
+    }
+
+    pub fn set_subject(&mut self, subject: &str) {
+        (self.group.subject, self.is_unsaved) = (subject.into(), true);
+    }
+
+    /// The member whose place one that joins would take.
+    pub fn predecessor(&self, member: &SavedMember) -> Option<&SavedMember> {
+        let same = |it: &&SavedMember| {
+            it.id == member.id || (it.instance.is_some() && it.instance == member.instance)
+        };
+        self.group.members.iter().find(same)
+    }
+
+    /// Takes a member that joins, and `is_new` if it has just been given its ID.
+    pub fn join(&mut self, mut member: SavedMember, is_new: bool, kind: &str, now: Time) -> Result<(), Code> {
         let place = if is_new {
             self.of_instance(member.instance.as_deref())
         } else {
@@ -102,26 +120,28 @@ impl Membership {
             self.group.members.push(member);
             self.presences.push(presence);
             self.rebalance(now);
-            return Ok(false);
+            return Ok(());
         };
         member.assignment = self.group.members[place].assignment.clone();
         let earlier = std::mem::replace(&mut self.group.members[place], member);
         self.presences[place] = presence;
         let is_unchanged = is_same_kind && earlier.protocols == self.group.members[place].protocols;
         let may_stay = match self.phase {
+            // Only a leader that has assigned watches for added partitions, and it joins again when it has seen some.
+            Phase::Settled if place == 0 => false,
             Phase::Settled if is_new => is_same_kind && self.choose_protocol() == self.group.protocol,
-            // A leader joins again when it has seen that partitions have been added.
-            Phase::Settled => is_unchanged && place > 0,
+            Phase::Settled => is_unchanged,
             Phase::Assigning(_) => is_unchanged && !is_new,
             Phase::Joining(_) => false,
         };
         // The calls of an earlier run are fenced now.
         self.has_changed |= is_new;
         self.is_unsaved |= is_new;
+        self.gone.extend(is_new.then_some(earlier.id));
         if !may_stay {
             self.rebalance(now);
         }
-        Ok(may_stay && is_new)
+        Ok(())
     }
 
     /// Notes that a member's call to join is waiting. Returns whether it can be answered.
@@ -245,7 +265,7 @@ impl Membership {
         for place in (0..before).rev() {
             if is_meant(place, &self.presences[place]) {
                 self.presences.remove(place);
-                self.group.members.remove(place);
+                self.gone.push(self.group.members.remove(place).id);
             }
         }
         if self.presences.len() < before {
@@ -313,10 +333,11 @@ mod tests {
 
     /// A stable group of generation 7, led by `a`.
     fn pair() -> Membership {
-        let members = vec![member("a", Some("first")), member("b", None)];
+        let members = vec![member("a", Some("first")), member("b", Some("second"))];
         let (kind, protocol) = ("consumer".into(), "range".into());
         Membership::load(
             SavedGroup { kind, protocol, generation: 7, members, ..SavedGroup::default() },
+            false,
             at(0),
         )
     }
@@ -365,9 +386,17 @@ mod tests {
     #[test]
     fn a_static_member_returns_without_a_rebalance_and_fences_its_earlier_run() {
         let mut group = pair();
-        assert_eq!(group.join(member("a2", Some("first")), true, "consumer", at(1)), Ok(true));
-        assert_eq!(group.await_generation("a2", Some("first"), at(1)), Ok(true));
-        assert_eq!(group.check("a", Some("first"), 7, at(1)), Err(Code::FencedInstanceId));
+        group.join(member("b2", Some("second")), true, "consumer", at(1)).unwrap();
+        assert_eq!(group.await_generation("b2", Some("second"), at(1)), Ok(true));
+        assert_eq!(group.check("b", Some("second"), 7, at(1)), Err(Code::FencedInstanceId));
         assert_eq!(group.take_unsaved().unwrap().generation, 7);
+    }
+
+    #[test]
+    fn a_static_leader_that_returns_assigns_again() {
+        let mut group = pair();
+        group.join(member("a2", Some("first")), true, "consumer", at(1)).unwrap();
+        assert_eq!(["a2", "b"].map(|id| group.await_generation(id, None, at(1))), [Ok(false), Ok(true)]);
+        assert_eq!((group.group().generation, group.group().members[0].id.as_str()), (8, "a2"));
     }
 }

@@ -14,7 +14,7 @@ use ledger::{GenerationId, Time};
 use records::{HOMES, TopicName};
 use smol_str::SmolStr;
 use topics::StoredGroup;
-use topics::stored::{GroupRecord, SavedGroup};
+use topics::stored::{GroupRecord, SavedGroup, SavedMember};
 
 use self::follows::Follows;
 use self::membership::Membership;
@@ -44,6 +44,8 @@ pub struct Homes {
     pub follows: Follows,
     /// Counts the commits.
     commits: u64,
+    /// When groups last left this lane with their home.
+    pub lost_at: Option<Time>,
 }
 
 /// The topic that stands for the home of the group with this key.
@@ -83,7 +85,7 @@ impl Homes {
     /// A group that is made for this subject if it is new. It lasts only if it then gets a member or an offset.
     pub fn group_for(&mut self, key: &SmolStr, subject: &str, cx: &mut Cx) -> &mut Group {
         let saved = || SavedGroup { subject: subject.into(), ..SavedGroup::default() };
-        self.groups.entry(key.clone()).or_insert_with(|| Group::new(key, saved(), cx))
+        self.groups.entry(key.clone()).or_insert_with(|| Group::new(key, saved(), false, cx))
     }
 
     /// The count for the serial of a new commit.
@@ -113,7 +115,15 @@ impl Homes {
         if let Some(saved) = group.membership.take_unsaved() {
             store.change(key, GroupRecord::Settled(saved));
         }
-        group.recount(partitions, metadata_bytes);
+        for id in group.membership.take_gone() {
+            if store.groups().get(key).is_some_and(|it| it.settled().members.iter().any(|it| it.id == id)) {
+                store.change(key, GroupRecord::Left(id));
+            }
+        }
+        // During a rebalance the saved members may be the larger.
+        let saved = store.groups().get(key).map_or(0, |it| memory_of_members(it.settled()));
+        let members = saved.max(memory_of_members(group.membership.group()));
+        group.charge.set(memory_for(1 + partitions, metadata_bytes) + members);
         group.deadline = group.membership.deadline();
         self.schedule.insert((group.deadline, key.clone()));
     }
@@ -165,18 +175,26 @@ impl Homes {
             self.follows.give_up(|(key, _)| home_of(key) == *home);
             for (key, mut group) in self.groups.extract_if(.., |key, _| home_of(key) == *home) {
                 self.schedule.remove(&(group.deadline, key));
+                self.lost_at = Some(cx.now());
                 cx.agenda.stirred.append(&mut group.waiting);
             }
         }
         self.tenures.insert(home.clone(), tenure?);
         let copy = |(key, group): (&SmolStr, &StoredGroup)| {
             let partitions = group.commits().keys().chain(group.releases().keys());
-            (key.clone(), group.settled().clone(), Vec::from_iter(partitions.cloned()))
+            (
+                key.clone(),
+                group.settled().clone(),
+                group.must_rebalance(),
+                Vec::from_iter(partitions.cloned()),
+            )
         };
-        for (key, saved, partitions) in Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy)) {
+        for (key, saved, must_rebalance, partitions) in
+            Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy))
+        {
             // The last owner may have gone before its last records were followed.
             partitions.into_iter().for_each(|partition| self.follows.mark((key.clone(), partition)));
-            self.groups.insert(key.clone(), Group::new(&key, saved, cx));
+            self.groups.insert(key.clone(), Group::new(&key, saved, must_rebalance, cx));
             self.settle(&key, cx);
         }
         tenure
@@ -184,9 +202,9 @@ impl Homes {
 }
 
 impl Group {
-    fn new(key: &str, saved: SavedGroup, cx: &mut Cx) -> Self {
+    fn new(key: &str, saved: SavedGroup, must_rebalance: bool, cx: &mut Cx) -> Self {
         let [fixed, _] = cx.lane.device_accounts(split(key).0);
-        let membership = Membership::load(saved, cx.now());
+        let membership = Membership::load(saved, must_rebalance, cx.now());
         Self {
             membership,
             waiting: BTreeSet::new(),
@@ -198,15 +216,20 @@ impl Group {
 
     /// Whether its namespace has memory for so many more members or offsets, and so many bytes.
     pub fn has_room_for(&self, parts: usize, bytes: usize) -> bool {
-        self.charge.account().admits(parts * PART_BYTES + 3 * bytes)
+        (parts, bytes) == (0, 0) || self.charge.account().admits(memory_for(parts, bytes))
     }
+}
 
-    fn recount(&mut self, partitions: usize, metadata_bytes: usize) {
-        let members = &self.membership.group().members;
-        let bytes = members
-            .iter()
-            .map(|it| it.assignment.len() + it.protocols.iter().map(|(_, it)| it.len()).sum::<usize>());
-        self.charge
-            .set((1 + members.len() + partitions) * PART_BYTES + 3 * (metadata_bytes + bytes.sum::<usize>()));
-    }
+/// What a member has brought when it joined. Its ID repeats its client's name.
+pub fn bytes_of(member: &SavedMember) -> usize {
+    let protocols = member.protocols.iter().map(|(name, bytes)| name.len() + bytes.len());
+    2 * member.client.len() + member.instance.as_ref().map_or(0, SmolStr::len) + protocols.sum::<usize>()
+}
+
+fn memory_of_members(group: &SavedGroup) -> usize {
+    memory_for(group.members.len(), group.members.iter().map(|it| bytes_of(it) + it.assignment.len()).sum())
+}
+
+fn memory_for(parts: usize, bytes: usize) -> usize {
+    parts * PART_BYTES + 3 * bytes
 }

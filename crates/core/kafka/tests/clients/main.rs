@@ -5,6 +5,7 @@ mod fetching;
 mod groups;
 mod guarding;
 mod holds;
+mod members;
 mod producing;
 
 use bytes::Bytes;
