@@ -433,6 +433,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [An entry was neither readable nor lost](neither-readable-nor-lost.md)
 - [An etcd member that went on alone lost its last write](etcd-alone-lost-its-last-write.md)
 - [An etcd that went backwards without a cold start had no roll call](resumed-etcd-had-no-roll-call.md)
+- [An export changed what was stored](an-export-changed-what-was-stored.md)
 - [An extra holder never caught up, or did so too soon](extra-holder-caught-up.md)
 - [An HTTP repeat missed its first attempt after a growth](an-http-repeat-missed-its-first-attempt.md)
 - [An idle window kept the read budget](an-idle-window-kept-the-read-budget.md)
@@ -696,6 +697,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The simulator's checker overlooked a lookalike's chunks](the-checker-overlooked-a-lookalikes-chunks.md)
 - [The simulator's checker took a deposed seeker for a rival](the-checker-took-a-deposed-seeker-for-a-rival.md)
 - [The simulator's Java client counted its requests from zero](the-simulated-java-counted-from-zero.md)
+- [The terminal's commands took a pipe for the program behind it](a-pipe-took-acks-and-line-ends.md)
 - [The tests filled the disk](the-tests-filled-the-disk.md)
 - [The throttle answered a ping for its client, and resends were stored twice](throttle-answered-for-the-client.md)
 - [The upgrade of a restored site doubled messages at QoS 2](an-upgrade-passed-for-a-restore.md)

@@ -64,6 +64,31 @@ fn a_range_of_ids_or_times_is_read_and_decoded_by_its_schema() {
 }
 
 #[test]
+fn a_pipeline_loses_nothing_and_a_misspelt_topic_is_an_error() {
+    let cluster = Cluster::standalone();
+    // In the script, "$@" is the command with this verb.
+    let shell = |verb, script| {
+        let (client, mut shell) = (cluster.client(verb), std::process::Command::new("bash"));
+        shell.args(["-o", "pipefail", "-c", script, "bash"]).arg(client.get_program());
+        let output = shell.args(client.get_args()).output().unwrap();
+        let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        (output.status.success(), out, err)
+    };
+    let (is_done, _, said) = shell("produce", r#"printf 'a\r\nb\r\nc\n\xff\nd\n' | "$@" scans"#);
+    assert!(!is_done);
+    assert_mentions(&said, &["published 3", "line 4", "UTF-8"]);
+    let (is_done, head, said) = shell("consume", r#""$@" scans --subscription billing | head -n 1"#);
+    assert_eq!((is_done, &*head), (true, "a\n"), "{said}");
+    assert_eq!(cluster.consume("scans --subscription billing --count 1"), ["b"]);
+
+    let (is_done, _, said) = shell("consume", r#""$@" scnas --to latest"#);
+    assert!(!is_done);
+    assert_mentions(&said, &["scnas"]);
+    let (is_listed, topics) = cluster.operate("topics list public/default");
+    assert!(is_listed && topics.contains("scans") && !topics.contains("scnas"), "{topics}");
+}
+
+#[test]
 fn a_brokers_url_is_all_that_policies_and_the_status_need() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 2 --shards 8");
     let url = cluster.node("broker-0").ready_url.replace("/ready", "");

@@ -5,7 +5,7 @@ use crate::metadata::{
     BATCHED_PARTITION_KEY, BATCHED_PAYLOAD_SIZE, BATCHED_PROPERTIES, PARTITION_KEY, PARTITION_KEY_IS_BASE64,
     payload_size, split,
 };
-use crate::{Body, Malformed};
+use crate::{Body, Malformed, Metadata};
 
 /// Pulsar has no such field, so clients pass over it.
 const EXACT_HEADERS: u64 = 2036;
@@ -79,6 +79,11 @@ impl<'a> Part<'a> {
             split.ok_or(Malformed("a message is malformed, or longer than its batch"))?;
         *batch = rest;
         Ok(Self::read(header, payload, BATCHED))
+    }
+
+    /// The time that its producer gave it. Kafka's producers date each record, and all others a whole entry.
+    pub fn time(&self, entry: &Metadata) -> Option<u64> {
+        if entry.series_bytes.is_some() { self.event_time } else { Some(entry.publish_time) }
     }
 
     /// Adds it to the payload of a batch, with these properties.

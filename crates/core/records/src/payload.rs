@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::avro::Encoding;
 use crate::compatibility::{half_kinds, halves};
 use crate::protobuf::reading;
 pub use crate::shown::hex;
@@ -35,14 +36,18 @@ pub fn decode(schema: &Schema, payload: &[u8]) -> Result<Value, String> {
 /// Does what [`decode`] does, for many payloads of one schema.
 pub struct Decoder {
     schema: Schema,
-    avro: Option<avro::Reader>,
+    avro: Option<avro::Reader<'static>>,
 }
 
 impl Decoder {
     /// Some of its memory is never freed, so it suits a command that meets a few schemas, and not a broker.
     pub fn lasting(schema: Schema) -> Self {
-        let avro = (schema.kind_name() == "AVRO").then(|| avro::Reader::lasting(&schema.definition).ok());
-        Self { avro: avro.flatten(), schema }
+        let encoding = match schema.kind_name() {
+            "AVRO" => Some(Encoding::Binary),
+            "JSON" => Some(Encoding::Json),
+            _ => None,
+        };
+        Self { avro: encoding.map(|encoding| avro::Reader::lasting(&schema.definition, encoding)), schema }
     }
 
     /// The error says why the payload does not fit.
@@ -57,8 +62,8 @@ fn decode_as(kind: &str, definition: &[u8], payload: &[u8]) -> Result<Value, Str
     let input = &mut Input::new(payload);
     let value = match kind {
         "STRING" => return str::from_utf8(payload).map(Value::from).map_err(|_| "it is not UTF-8".into()),
-        "JSON" => return read_json(input),
-        "AVRO" => avro::read(definition, input)?,
+        "JSON" => avro::read(definition, Encoding::Json, input)?,
+        "AVRO" => avro::read(definition, Encoding::Binary, input)?,
         "PROTOBUF_NATIVE" => reading::read_native(definition, input)?,
         "BOOLEAN" => (input.array()? != [0]).into(),
         "INT8" => i8::from_be_bytes(input.array()?).into(),
@@ -84,25 +89,6 @@ fn ended(value: Value, input: &Input) -> Result<Value, String> {
     if input.rest.is_empty() { Ok(value) } else { Err(format!("{} bytes are left over", input.rest.len())) }
 }
 
-/// The values are counted before their tree is built, which takes over a hundred times the text's size.
-fn read_json(input: &mut Input) -> Result<Value, String> {
-    let text = input.rest;
-    for _ in text.iter().filter(|byte| b",[{".contains(byte)) {
-        input.enter(0)?;
-    }
-    serde_json::from_slice(text).map(exact).map_err(|error| error.to_string())
-}
-
-/// The parser bounds the depth.
-fn exact(value: Value) -> Value {
-    match value {
-        Value::Number(number) => number.as_i128().map_or(Value::Number(number), shown::integer),
-        Value::Array(items) => items.into_iter().map(exact).collect(),
-        Value::Object(pairs) => pairs.into_iter().map(|(name, value)| (name, exact(value))).collect(),
-        other => other,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::rngs::SmallRng;
@@ -122,6 +108,32 @@ mod tests {
         assert_eq!(decode(&decimal, &[2, 0xfb]), Ok("-0.05".into()));
         assert_eq!(decode(&schema("INT64", ""), &i64::MAX.to_be_bytes()), Ok(i64::MAX.to_string().into()));
         assert_eq!(decode(&schema("JSON", ""), b"[9007199254740993,1]"), Ok(json!(["9007199254740993", 1])));
+    }
+
+    #[test]
+    fn no_number_under_a_json_schema_changes_its_value() {
+        let decimal = r#"{"type":"bytes","logicalType":"decimal","precision":60,"scale":2}"#;
+        let fields = format!(
+            r#"{{"name":"lat","type":"double"}},{{"name":"sums","type":["null",{{"type":"array","items":{decimal}}}]}}"#
+        );
+        let fix = schema("JSON", &format!(r#"{{"type":"record","name":"Fix","fields":[{fields}]}}"#));
+        let payload =
+            br#"{"lat":49.997196002351764,"sums":[12.50,7],"more":[7823279353.76489673,0.250,1e999,1E-999]}"#;
+        let exact = json!({
+            "lat": 49.997196002351764,
+            "sums": ["12.50", "7"],
+            "more": ["7823279353.76489673", 0.25, "1e999", "1E-999"],
+        });
+        assert_eq!(decode(&fix, payload), Ok(exact.clone()));
+        assert_eq!(Decoder::lasting(fix.clone()).decode(payload), Ok(exact));
+
+        let commas = ",".repeat(200_000);
+        assert_eq!(decode(&fix, format!(r#""{commas}""#).as_bytes()), Ok(commas.into()));
+        let wide = [&[34, 1][..], &[0; 16]].concat();
+        assert_eq!(
+            decode(&schema("AVRO", decimal), &wide),
+            Ok("3402823669209384634633746074317682114.56".into())
+        );
     }
 
     #[test]

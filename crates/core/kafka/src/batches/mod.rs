@@ -8,6 +8,7 @@ mod varint;
 pub use self::incoming::Incoming;
 pub(crate) use self::incoming::too_large;
 pub use self::outgoing::{Outgoing, Record};
+pub use self::varint::visit_headers;
 
 const MAGIC: u8 = 2;
 /// What comes before a batch's first record.

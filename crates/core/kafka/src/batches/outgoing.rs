@@ -34,8 +34,7 @@ pub struct Record<'a> {
 impl Record<'_> {
     /// Its timestamp, or -1.
     pub fn time(&self) -> i64 {
-        let time = if self.is_kafkas() { self.part.event_time } else { Some(self.metadata.publish_time) };
-        time.map_or(-1, |time| time.try_into().unwrap_or(i64::MAX))
+        self.part.time(self.metadata).map_or(-1, |time| time.try_into().unwrap_or(i64::MAX))
     }
 
     fn is_kafkas(&self) -> bool {

@@ -7,6 +7,7 @@
 //! counts all its work and gives up at a bound.
 
 mod defaults;
+mod json;
 mod reading;
 mod resolution;
 mod types;
@@ -36,30 +37,43 @@ pub fn can_read(reader: &[u8], writer: &[u8], decoder: Decoder) -> Result<(), St
     resolution::resolve(&schemas, reader, writer, decoder)
 }
 
+/// How the values of a schema are written.
+#[derive(Clone, Copy)]
+pub(crate) enum Encoding {
+    Binary,
+    Json,
+}
+
 /// Reads a value that was written with this schema.
-pub(crate) fn read(definition: &[u8], input: &mut Input) -> Result<Value, String> {
-    let json = parse(definition)?;
-    let mut schemas = Schemas::default();
-    let root = schemas.add_root(&json)?;
-    reading::read(&schemas, root, input, 0)
+pub(crate) fn read(definition: &[u8], encoding: Encoding, input: &mut Input) -> Result<Value, String> {
+    let json = parse(definition);
+    Reader::new(json.as_ref(), encoding).read(input)
 }
 
 /// A schema that has been parsed once, for many values.
-pub(crate) struct Reader {
-    schemas: Schemas<'static>,
-    root: types::TypeId,
+pub(crate) struct Reader<'a> {
+    schemas: Schemas<'a>,
+    root: Result<types::TypeId, String>,
+    encoding: Encoding,
 }
 
-impl Reader {
+impl<'a> Reader<'a> {
     /// The types borrow from the parsed definition, which is therefore never freed.
-    pub fn lasting(definition: &[u8]) -> Result<Self, String> {
+    pub fn lasting(definition: &[u8], encoding: Encoding) -> Self {
+        Self::new(Box::leak(Box::new(parse(definition))).as_ref(), encoding)
+    }
+
+    fn new(json: Result<&'a Value, &String>, encoding: Encoding) -> Self {
         let mut schemas = Schemas::default();
-        let root = schemas.add_root(Box::leak(Box::new(parse(definition)?)))?;
-        Ok(Self { schemas, root })
+        let root = json.map_err(String::clone).and_then(|json| schemas.add_root(json));
+        Self { schemas, root, encoding }
     }
 
     pub fn read(&self, input: &mut Input) -> Result<Value, String> {
-        reading::read(&self.schemas, self.root, input, 0)
+        match self.encoding {
+            Encoding::Binary => reading::read(&self.schemas, self.root.clone()?, input, 0),
+            Encoding::Json => json::read(&self.schemas, self.root.as_ref().ok().copied(), input),
+        }
     }
 }
 

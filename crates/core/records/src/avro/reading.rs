@@ -2,10 +2,15 @@
 //!
 //! Decoders that are strict about names refuse the schemas that stock clients generate, so this uses our own parser's.
 
+use num_bigint::{BigInt, Sign};
 use serde_json::{Map, Value};
 
 use super::types::{Field, Logical, Schemas, Type, TypeId};
 use crate::shown::{self, Input};
+
+/// Spelling a decimal takes time by the square of its length, and a schema may claim any scale.
+const DECIMAL_BYTES_MAX: usize = 128;
+const SCALE_MAX: u64 = 300;
 
 pub fn read(schemas: &Schemas, id: TypeId, input: &mut Input, depth: usize) -> Result<Value, String> {
     input.enter(depth)?;
@@ -17,12 +22,12 @@ pub fn read(schemas: &Schemas, id: TypeId, input: &mut Input, depth: usize) -> R
         Type::Primitive("float", _) => shown::single(f32::from_le_bytes(input.array()?)),
         Type::Primitive("double", _) => shown::double(f64::from_le_bytes(input.array()?)),
         Type::Primitive("string", _) => string(input)?.into(),
-        Type::Primitive(_, logical) => bytes(sized(input)?, *logical),
-        Type::Fixed(_, size, logical) => bytes(input.take(*size)?, *logical),
+        Type::Primitive(_, logical) => bytes(sized(input)?, *logical)?,
+        Type::Fixed(_, size, logical) => bytes(input.take(*size)?, *logical)?,
         Type::Union(branches, _) => inner(*pick(branches, input)?, input)?,
-        Type::Enum { in_order, .. } => schemas.quote(*pick(in_order, input)?).into(),
+        Type::Enum { in_order, .. } => schemas.spelling(*pick(in_order, input)?).into(),
         Type::Record(_, fields, _) => {
-            let field = |field: &Field| Ok((schemas.quote(field.name), inner(field.of, input)?));
+            let field = |field: &Field| Ok((schemas.spelling(field.name), inner(field.of, input)?));
             fields.iter().map(field).collect::<Result<Value, String>>()?
         }
         Type::Array(item) => {
@@ -51,7 +56,7 @@ fn sized<'a>(input: &mut Input<'a>) -> Result<&'a [u8], String> {
 }
 
 fn string(input: &mut Input) -> Result<String, String> {
-    Ok(String::from_utf8_lossy(sized(input)?).into())
+    str::from_utf8(sized(input)?).map(String::from).map_err(|_| "a string in it is not UTF-8".into())
 }
 
 fn pick<'a, T>(choices: &'a [T], input: &mut Input) -> Result<&'a T, String> {
@@ -74,16 +79,15 @@ fn blocks(input: &mut Input, mut item: impl FnMut(&mut Input) -> Result<(), Stri
 }
 
 /// A decimal is text, so that no reader rounds it.
-fn bytes(bytes: &[u8], logical: Option<Logical>) -> Value {
-    let (Some(Logical::Decimal { scale: scale @ ..=38, .. }), [first, ..], ..=16) =
-        (logical, bytes, bytes.len())
-    else {
-        return shown::hex(bytes).into();
-    };
-    let sign = i128::from(first.cast_signed() >> 7);
-    let unscaled = bytes.iter().fold(sign, |number, &byte| number << 8 | i128::from(byte));
-    let digits = format!("{:01$}", unscaled.unsigned_abs(), scale as usize + 1);
+fn bytes(bytes: &[u8], logical: Option<Logical>) -> Result<Value, String> {
+    let Some(Logical::Decimal { scale, .. }) = logical else { return Ok(shown::hex(bytes).into()) };
+    if bytes.len() > DECIMAL_BYTES_MAX || scale > SCALE_MAX {
+        return Err("a decimal in it has too many digits to show".into());
+    }
+    let unscaled = BigInt::from_signed_bytes_be(bytes);
+    let digits = format!("{:01$}", unscaled.magnitude(), scale as usize + 1);
     let (whole, fraction) = digits.split_at(digits.len() - scale as usize);
-    let (minus, point) = (if unscaled < 0 { "-" } else { "" }, if scale > 0 { "." } else { "" });
-    format!("{minus}{whole}{point}{fraction}").into()
+    let minus = if unscaled.sign() == Sign::Minus { "-" } else { "" };
+    let point = if scale > 0 { "." } else { "" };
+    Ok(format!("{minus}{whole}{point}{fraction}").into())
 }

@@ -248,6 +248,11 @@ impl<'a> Schemas<'a> {
         }
     }
 
+    pub fn spelling(&self, word: Word) -> &str {
+        self.spellings[word]
+    }
+
+    /// As much of a word as a refusal shows.
     pub fn quote(&self, word: Word) -> &str {
         let spelling = self.spellings[word];
         spelling.char_indices().nth(QUOTED_CHARS_MAX).map_or(spelling, |(end, _)| &spelling[..end])

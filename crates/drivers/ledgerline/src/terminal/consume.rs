@@ -1,10 +1,10 @@
-//! Prints messages. One is acked only after it has been written out, so none is skipped.
+//! Prints messages. One is acked only after it has been written out, and read if that is a pipe, so none is skipped.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use anyhow::{Result, bail, ensure};
-use message::{BatchEntries, Body, Metadata};
+use message::{Body, Malformed, Metadata, Part, PartProperties};
 use pulsar_client::clock::{MILLISECOND, Nanos};
 use pulsar_client::{Handle, Id, Notice, Request, Sharing};
 use pulsar_wire::{
@@ -13,7 +13,8 @@ use pulsar_wire::{
 };
 use records::TopicName;
 
-use super::printer::{Format, Printer, Single};
+use super::line::Single;
+use super::printer::{Format, Printer};
 use super::span::{End, Span};
 use super::{Connection, Session};
 
@@ -80,7 +81,7 @@ pub fn run(args: Args) -> Result<()> {
     let partition = Partition { last_read: None, end: args.span.end(), permits_used: 0, acks_unanswered: 0 };
     let mut consumer = Consumer {
         args: &args,
-        printer: Printer::new(args.format, session.brokers.clone()),
+        printer: Printer::new(args.format, session.brokers.clone(), args.subscription.is_some())?,
         partitions: vec![partition; session.topics.len()],
         session,
         left: args.count.unwrap_or(u64::MAX),
@@ -89,17 +90,7 @@ pub fn run(args: Args) -> Result<()> {
         acks_sent: 0,
         unconfirmed: BTreeMap::new(),
     };
-    match consumer.run() {
-        // The next program in the pipeline has had enough.
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(|error: &io::Error| error.kind() == ErrorKind::BrokenPipe) =>
-        {
-            Ok(())
-        }
-        outcome => outcome,
-    }
+    consumer.run()
 }
 
 fn subscribe(args: &Args, topic: &TopicName, name: &str) -> Subscribe {
@@ -116,6 +107,8 @@ fn subscribe(args: &Args, topic: &TopicName, name: &str) -> Subscribe {
         start_message_id: args.subscription.is_none().then(|| args.span.first_id().unwrap_or(start)),
         start_rollback_seconds: args.span.rollback_seconds(args.connection.patience).unwrap_or(0),
         initial_position: position.into(),
+        // An export of a misspelt name must not pass for an empty one.
+        force_topic_creation: Some(args.subscription.is_some()),
         ..Subscribe::default()
     }
 }
@@ -140,12 +133,13 @@ impl Consumer<'_> {
             || self.partitions.iter().any(|partition| partition.acks_unanswered > 0)
             || !(self.unconfirmed.is_empty() || self.session.client.unattached() == 0)
         {
-            let outcome = self.session.exchange()?.into_iter().try_for_each(|notice| self.on_notice(notice));
-            self.printer.flush()?;
+            let outcome = self.session.exchange()?.into_iter().try_for_each(|notice| {
+                self.on_notice(notice)?;
+                // The next program may take long over each message, and the broker must hear of those that it has.
+                if self.printer.waits_for_its_reader() { self.ack_printed() } else { Ok(()) }
+            });
+            self.ack_printed()?;
             outcome?;
-            for (handle, id) in std::mem::take(&mut self.due_acks) {
-                self.send_ack(handle, id);
-            }
             if self.session.clock.now() - self.asked_for_ends_at >= ASK_FOR_THE_END_EVERY {
                 self.asked_for_ends_at = self.session.clock.now();
                 (0..self.partitions.len()).for_each(|handle| self.ask_for_the_end(handle));
@@ -206,7 +200,10 @@ impl Consumer<'_> {
         if used >= PERMITS / 2 {
             self.grant(handle, used);
         }
-        if !is_wanted || !self.args.span.times().contains(&metadata.publish_time) {
+        // No message of an entry is later than the entry, but Kafka's can be earlier.
+        let times = self.args.span.times();
+        let is_too_late = metadata.series_bytes.is_none() && metadata.publish_time >= times.end;
+        if !is_wanted || metadata.publish_time < times.start || is_too_late {
             return Ok(());
         }
         let Some(plain) = body.uncompressed(&metadata).filter(|_| metadata.chunk.is_none()) else {
@@ -217,35 +214,62 @@ impl Consumer<'_> {
                 id.entry
             );
         };
-        let singles = singles(body, &metadata, &plain)?;
+        let parts = parts(body, &metadata, &plain)?;
         // A bit for each message, set until it is printed. The broker names them if some were acked before.
         let mut unacked = message.ack_set.clone();
         if unacked.is_empty() {
-            unacked = singles.chunks(64).map(|word| (u64::MAX >> (64 - word.len())) as i64).collect();
+            unacked = parts.chunks(64).map(|word| (u64::MAX >> (64 - word.len())) as i64).collect();
         }
-        for (index, single) in singles.iter().enumerate() {
-            let bit = 1 << (index % 64);
+        for (index, &(part, properties)) in parts.iter().enumerate() {
+            let (topic, bit) = (&self.session.topics[handle], 1 << (index % 64));
+            let single = Single { topic, id, index, metadata: &metadata, part, properties };
             if let Some(word) = unacked.get_mut(index / 64).filter(|word| **word & bit != 0 && self.left > 0)
+                && times.contains(&single.publish_time())
             {
-                self.printer.print(&self.session.topics[handle], (id, index), &metadata, single)?;
-                *word &= !bit;
-                self.left -= 1;
+                let printed = self.printer.print(&single);
+                if self.is_taken(printed)? {
+                    *word &= !bit;
+                    self.left -= 1;
+                }
             }
         }
         if self.args.subscription.is_some() {
             let mut ack = AckId::new(id.ledger, id.entry);
             if unacked.iter().any(|&word| word != 0) {
-                (ack.ack_set, ack.batch_size) = (unacked, Some(singles.len() as i32));
+                (ack.ack_set, ack.batch_size) = (unacked, Some(parts.len() as i32));
             }
             self.due_acks.push((handle, ack));
         }
         Ok(())
     }
 
+    fn ack_printed(&mut self) -> Result<()> {
+        let flushed = self.printer.flush().map_err(Into::into);
+        let due = std::mem::take(&mut self.due_acks);
+        // Unless each has been waited for, nobody knows which of them the buffer still had.
+        if self.is_taken(flushed)? || self.printer.waits_for_its_reader() {
+            due.into_iter().for_each(|(handle, id)| self.send_ack(handle, id));
+            self.session.client.flush();
+        }
+        Ok(())
+    }
+
+    /// If the next program in the pipeline has had enough, only the acks of what it has read are left to do.
+    fn is_taken(&mut self, printed: Result<()>) -> Result<bool> {
+        let is_closed = |error: &io::Error| error.kind() == ErrorKind::BrokenPipe;
+        match printed {
+            Err(error) if error.downcast_ref().is_some_and(is_closed) => {
+                self.left = 0;
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     fn send_ack(&mut self, handle: Handle, id: AckId) {
         self.acks_sent = self.acks_sent.wrapping_add(1);
         let request_id = self.acks_sent.into();
-        if self.args.count.is_some() {
+        if self.args.count.is_some() || self.left == 0 {
             self.unconfirmed.insert(request_id, (handle, id.clone()));
         }
         self.partitions[handle].acks_unanswered += u64::from(self.session.client.is_attached(handle));
@@ -282,17 +306,13 @@ impl Consumer<'_> {
 }
 
 /// The messages of an entry, whose payload is `plain`.
-fn singles<'a>(body: &Body, metadata: &Metadata<'a>, plain: &'a [u8]) -> Result<Vec<Single<'a>>> {
+fn parts<'a>(
+    body: &'a Body,
+    metadata: &Metadata,
+    mut plain: &'a [u8],
+) -> Result<Vec<(Part<'a>, PartProperties<'a>)>, Malformed> {
     if metadata.batch_size.is_none() {
-        let properties =
-            body.properties().into_iter().map(|pair| (pair.key.into(), pair.value.into())).collect();
-        return Ok(vec![Single { key: metadata.partition_key, properties, payload: plain }]);
+        return Ok(vec![Part::alone(body, plain)]);
     }
-    let mut batch = BatchEntries::new(plain);
-    let next = || {
-        let (key, pairs) = (batch.next_key(), batch.next_properties());
-        let properties = pairs.map(|pair| pair.map(String::from_utf8_lossy).into()).collect();
-        Some(batch.next()?.map(|payload| Single { key, properties, payload }))
-    };
-    Ok(std::iter::from_fn(next).collect::<Result<_, _>>()?)
+    std::iter::from_fn(|| (!plain.is_empty()).then(|| Part::split_off(&mut plain))).collect()
 }

@@ -2,6 +2,9 @@
 //! standard streams, and everything else through standard error, so both fit in a pipeline.
 
 pub mod consume;
+mod input;
+mod line;
+mod pipe;
 mod printer;
 pub mod produce;
 mod span;
@@ -62,7 +65,9 @@ struct Session {
     topics: Vec<TopicName>,
     brokers: Brokers,
     clock: Clock,
-    last_attached: Nanos,
+    /// How long it has tried to attach without progress. Time that the command spends on anything else does not count.
+    waited: Nanos,
+    has_attached: bool,
     has_explained: bool,
     /// What came while it was being opened.
     early: Vec<Notice>,
@@ -134,7 +139,17 @@ impl Session {
         for topic in &topics {
             client.add(pool, request(topic));
         }
-        Ok(Self { client, topics, brokers, clock, last_attached: 0, has_explained: false, early: Vec::new() })
+        let early = Vec::new();
+        Ok(Self {
+            client,
+            topics,
+            brokers,
+            clock,
+            waited: 0,
+            has_attached: false,
+            has_explained: false,
+            early,
+        })
     }
 
     /// Sends what is queued, and waits briefly for news.
@@ -147,22 +162,22 @@ impl Session {
     }
 
     fn poll(&mut self) -> Result<Vec<Notice>> {
-        let mut notices = Vec::new();
-        if self.client.unattached() == 0 {
-            self.last_attached = self.clock.now();
-        }
+        let (mut notices, began) = (Vec::new(), self.clock.now());
         self.client.flush();
         self.client.receive(TICK, &mut notices)?;
         if first_fatal(&notices).is_some() {
             return Ok(notices);
         }
         // A feed's partitions attach one after another, and each is progress.
-        if notices.iter().any(|notice| matches!(notice, Notice::Attached { .. })) {
-            self.last_attached = self.clock.now();
+        if self.client.unattached() == 0
+            || notices.iter().any(|notice| matches!(notice, Notice::Attached { .. }))
+        {
+            (self.waited, self.has_attached) = (0, true);
+        } else {
+            self.waited += self.clock.now() - began;
         }
-        let waited = if self.client.unattached() == 0 { 0 } else { self.clock.now() - self.last_attached };
-        ensure!(waited <= self.brokers.patience, "cannot attach: {}", self.client.trouble());
-        if (waited > SHORT_WAIT || (self.last_attached == 0 && self.client.has_failed_to_connect()))
+        ensure!(self.waited <= self.brokers.patience, "cannot attach: {}", self.client.trouble());
+        if (self.waited > SHORT_WAIT || (!self.has_attached && self.client.has_failed_to_connect()))
             && !std::mem::replace(&mut self.has_explained, true)
         {
             eprintln!("waiting for a broker: {}", self.client.trouble());

@@ -1,15 +1,14 @@
 //! Publishes lines. It succeeds only when every one is durable, and through a failover stores each once.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::{io, thread};
+use std::sync::mpsc::TryRecvError;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use message::{Body, Metadata};
 use pulsar_client::{Handle, Notice, Request};
-use pulsar_wire::{Command, DEFAULT_MAX_MESSAGE_SIZE, Frame, Producer, SendMessage};
+use pulsar_wire::{Command, Frame, Producer, SendMessage};
 
-use super::{Connection, Session};
+use super::{Connection, Session, input};
 
 /// Messages in flight. When it is full, the input is not read.
 const WINDOW: usize = 1000;
@@ -26,6 +25,9 @@ pub struct Args {
     /// The key of every message. It chooses the partition as Java's and Go's clients would
     #[arg(long, help_heading = None)]
     key: Option<String>,
+    /// Take each line's bytes as they are, up to its line feed [default: read UTF-8 text, without its line ends]
+    #[arg(long, conflicts_with = "messages", help_heading = None)]
+    raw: bool,
 }
 
 /// Runs `ledgerline produce`.
@@ -44,15 +46,21 @@ pub fn run(args: Args) -> Result<()> {
             ..Producer::default()
         }))
     })?;
-    let (input, mut more) = (input(args.messages), true);
-    let (mut pending, mut published) = (VecDeque::new(), 0);
+    let (input, mut more) = (input::read(args.messages, args.raw, WINDOW), true);
+    let (mut pending, mut published, mut bad_line) = (VecDeque::new(), 0, None);
     while more || !pending.is_empty() {
         // Sends are repeated at each attach, so none may come between the first attach and its notice.
-        while pending.len() < WINDOW && session.early.is_empty() {
+        while more && pending.len() < WINDOW && session.early.is_empty() {
             let next = input.try_recv().inspect_err(|error| more = *error == TryRecvError::Empty);
-            let Ok(payload) = next else { break };
-            let payload = payload.context("cannot read standard input")?;
-            ensure!(payload.len() <= DEFAULT_MAX_MESSAGE_SIZE, "a line is over 5 MiB; split it");
+            let payload = match next {
+                Ok(Ok(payload)) => payload,
+                // The lines before it are seen through, so that the user knows where to go on.
+                Ok(Err(error)) => {
+                    (more, bad_line) = (false, Some(error));
+                    break;
+                }
+                Err(_) => break,
+            };
             let metadata = Metadata {
                 producer_name: &name,
                 sequence_id: published + pending.len() as u64,
@@ -83,23 +91,10 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     eprintln!("published {published} to {topic}");
-    Ok(())
+    bad_line.map_or(Ok(()), |error| Err(error.context(format!("stopped at line {}", published + 1))))
 }
 
 fn send(session: &mut Session, sequence_id: u64, body: &Body) {
     let send = SendMessage { producer_id: HANDLE as u64, sequence_id, ..SendMessage::default() };
     session.client.send(HANDLE, &send.into(), Some(body));
-}
-
-/// Reads on its own thread, so that the broker's pings are answered while a person types.
-fn input(messages: Vec<String>) -> Receiver<io::Result<Vec<u8>>> {
-    let (sender, receiver) = mpsc::sync_channel(WINDOW);
-    thread::spawn(move || {
-        if messages.is_empty() {
-            io::BufRead::split(io::stdin().lock(), b'\n').try_for_each(|line| sender.send(line))
-        } else {
-            messages.into_iter().try_for_each(|message| sender.send(Ok(message.into_bytes())))
-        }
-    });
-    receiver
 }
