@@ -12,13 +12,14 @@ from pathlib import Path
 
 import billing
 import history
+import protocols
 import rolling
-from deployment import Deployment, Wrong, call, eventually, expect
+from deployment import PORT, SMALL, Deployment, Wrong, call, eventually, expect
 
 SECONDS = 600
 FIXTURES = Path(__file__).resolve().parents[2] / "fixtures"
 # The folders whose clusters need an upgrade, and those that open as they are.
-EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3", "shared-chunks", "level-2"]
+EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3", "shared-chunks", "1ecf8a5c", "level-2"]
 
 
 def unpack(folder, fixture):
@@ -34,7 +35,7 @@ def check_twice(site, record):
     """The second time it has the new build's entries and acks too, and has crashed."""
     for _ in range(2):
         site.start(*["--binary", "this"] * bool(site.manifest))
-        (billing if "fed" in record else history).check(site, record)
+        (protocols if "orders" in record else billing if "fed" in record else history).check(site, record)
         if site.manifest:
             expect(site.etcd_releases() <= {"3.6", "3.7"}, f"etcd is at {site.etcd_releases()}")
             eventually(lambda: site.attempt("cluster", "verify")[0], "`cluster verify` passes")
@@ -51,6 +52,18 @@ def opens(folder, fixture):
         site.run("cluster", "down")
         expect(files(site) == before, "a member that was refused has changed its directory")
         site.run("cluster", "upgrade")
+    return check_twice(site, record)
+
+
+def bucket_is_restored(folder, fixture):
+    """All that is left of the cluster is its bucket."""
+    site, record = unpack(folder, fixture)
+    for lost in site.folder.iterdir():
+        if lost.name != "bucket":
+            shutil.rmtree(lost) if lost.is_dir() else lost.unlink()
+    site.run("cluster", "init", "--base-port", PORT, "--meta", 1, "--storage", 3, "--brokers", 1, "--shards", 2, *SMALL, *protocols.flags(site))
+    site.start("meta")
+    site.run("cluster", "restore", "--from", f"file://{site.folder}/bucket", "--yes")
     return check_twice(site, record)
 
 
@@ -190,6 +203,8 @@ CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),
     "level-2-transactions": judged(opens, "level-2/transactions"),
+    "1ecf8a5c-archived": judged(opens, "1ecf8a5c/archived"),
+    "1ecf8a5c-bucket": judged(bucket_is_restored, "1ecf8a5c/archived"),
     "dafac1f-rejoined": judged(opens, "dafac1f/rejoined"),
     **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},
 }

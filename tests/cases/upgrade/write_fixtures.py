@@ -11,6 +11,7 @@ from pathlib import Path
 
 import billing
 import history
+import protocols
 from deployment import PORT, SMALL, Deployment, eventually
 
 BLOCK = 4096
@@ -18,8 +19,10 @@ LEASES_END_SECONDS = 8
 SPOILED = b"<reborn 1 7>"
 
 
-def init(site, members):
-    site.run("cluster", "init", "--base-port", PORT, "--meta", members, "--storage", 3, "--brokers", 1, "--shards", 2, *SMALL)
+def init(site, members, *flags):
+    site.run("cluster", "init", "--base-port", PORT, "--meta", members, "--storage", 3, "--brokers", 1, "--shards", 2, *SMALL, *flags)
+    if flags:
+        (site.folder / "bucket").mkdir()
     site.start()
 
 
@@ -111,15 +114,21 @@ def transactions(site):
     return billing.write(site)
 
 
+def archived(site):
+    """The same, with Kafka's groups and devices' sessions, and with a bucket that has the merged history and a restore point."""
+    init(site, 1, *protocols.flags(site))
+    return protocols.write(site)
+
+
 def main(binary, out, kinds):
     out.mkdir(parents=True)
-    for write in (standalone, cluster, rejoined, losses, transactions):
+    for write in (standalone, cluster, rejoined, losses, transactions, archived):
         if kinds and write.__name__ not in kinds:
             continue
         with tempfile.TemporaryDirectory() as scratch:
             site, archive = Deployment(binary, Path(scratch) / "site"), out / f"{write.__name__}.tar.xz"
             record = write(site)
-            if write not in (rejoined, transactions):
+            if write not in (rejoined, transactions, archived):
                 history.note_ids(site, record)
                 site.kill()
             tear_tail(site.storage_dirs()[0])
@@ -129,7 +138,7 @@ def main(binary, out, kinds):
             # The build that wrote it must pass, or the record is wrong.
             site = Deployment.unpack(binary, archive, site.folder)
             site.start(*["--binary", "this"] * bool(site.manifest))
-            (billing if write is transactions else history).check(site, record)
+            {transactions: billing, archived: protocols}.get(write, history).check(site, record)
             site.kill()
     version = subprocess.check_output([binary, "--version"], text=True)
     (out / "written-by.txt").write_text(version)
