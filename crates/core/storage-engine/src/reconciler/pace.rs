@@ -51,6 +51,12 @@ impl Pace {
         self.unhurried_at = now + time;
     }
 
+    /// An answer has brought so many `bytes` more than its round has asked for.
+    pub fn on_excess(&mut self, bytes: u64, bytes_per_second: u64) {
+        let time = time_for(bytes, bytes_per_second);
+        (self.next_at, self.unhurried_at) = (self.next_at + time, self.unhurried_at + time);
+    }
+
     /// A round's reads have all been answered, or given up, after this long.
     pub fn on_answered(&mut self, after: Duration) {
         if after > ANSWER_TIME_MAX {

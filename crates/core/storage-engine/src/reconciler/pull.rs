@@ -330,8 +330,9 @@ impl Pull {
         }
     }
 
-    pub fn on_scanned(&mut self, answer: Scanned, cx: &mut Context) {
+    pub fn on_scanned(&mut self, answer: Scanned, pace: &mut Pace, cx: &mut Context) {
         if let Some(scans) = self.scans.as_mut().filter(|scans| scans.awaits(answer.id)) {
+            pace.on_excess(scans.excess_of(&answer), cx.tuning.repair_bytes_per_second);
             let (source, entries) = scans.on_answer(answer);
             self.scans.take_if(|scans| scans.lack_nothing());
             self.gather(&source, entries, cx);

@@ -22,6 +22,8 @@ pub(super) struct Scans {
     missing_bytes: u64,
     cursors: BTreeMap<NodeName, Cursor>,
     asked: Option<(ReadId, NodeName)>,
+    /// What that question was expected to bring.
+    expected_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -41,7 +43,7 @@ impl Scans {
             missing.entry(*ledger).or_default().insert(entries.clone());
         }
         let bytes: u64 = closed.ledgers.iter().map(|(_, extent)| extent.bytes).sum();
-        let scans = Self { missing, missing_bytes, cursors: BTreeMap::new(), asked: None };
+        let scans = Self { missing, missing_bytes, cursors: BTreeMap::new(), asked: None, expected_bytes: 0 };
         (!gaps.is_empty() && 4 * missing_bytes >= QUARTERS_MISSING_MIN * bytes).then_some(scans)
     }
 
@@ -59,10 +61,13 @@ impl Scans {
         let first = Cursor { is_backward: !self.cursors.is_empty(), after: None, has_ended: false };
         let Cursor { is_backward, after, .. } = *self.cursors.entry(source.clone()).or_insert(first);
         self.asked = Some((id, source.clone()));
-        (
-            Scan { id, key, is_backward, after, bytes_max: round_bytes as u32 },
-            round_bytes.min(self.missing_bytes),
-        )
+        self.expected_bytes = round_bytes.min(self.missing_bytes);
+        (Scan { id, key, is_backward, after, bytes_max: round_bytes as u32 }, self.expected_bytes)
+    }
+
+    /// What the awaited answer has brought beyond that. It has at least one entry, however large.
+    pub fn excess_of(&self, answer: &Scanned) -> u64 {
+        ledger::payload_bytes(&answer.entries).saturating_sub(self.expected_bytes)
     }
 
     /// The source whose answer is awaited.
@@ -149,6 +154,19 @@ mod tests {
         assert_eq!(
             Vec::from_iter(scans.into_gaps().map(|gap| (gap.entries.start, gap.entries.end))),
             [(30, 35)]
+        );
+    }
+
+    #[test]
+    fn an_entry_that_is_larger_than_its_round_counts_in_full() {
+        let (mut scans, mut pace) = (lacking(0..100).unwrap(), crate::reconciler::pace::Pace::default());
+        let (Scan { id, key, .. }, bytes) = scans.ask(&"a".into(), ReadId(1), Key::default(), 10);
+        pace.on_asked(bytes, ledger::Time(0), 1000);
+        let entries = vec![Entry { ledger: LEDGER, id: 0, payload: Payload::new(vec![0; 3000]) }];
+        pace.on_excess(scans.excess_of(&Scanned { id, key, entries, last: None }), 1000);
+        assert_eq!(
+            [true, false].map(|is_urgent| (pace.next_at(is_urgent) - ledger::Time(0)).as_secs()),
+            [3, 3]
         );
     }
 

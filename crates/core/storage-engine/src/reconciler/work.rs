@@ -171,7 +171,7 @@ impl Scheduler {
 
     pub fn on_scanned(&mut self, answer: Scanned, cx: &mut Context) {
         if let Some(pull) = self.pulls.get_mut(&answer.key) {
-            pull.on_scanned(answer, cx);
+            pull.on_scanned(answer, &mut self.pace, cx);
         }
     }
 
