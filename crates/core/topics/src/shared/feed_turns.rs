@@ -5,7 +5,8 @@
 //! two reads, and fetches it again for every one. So only those read whose rows fit. The others wait until one has had its
 //! turn, or has fallen idle. No promise but progress depends on this. See `journal/packs-by-time.md`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{LedgerId, ShardId, Time};
@@ -13,8 +14,8 @@ use smol_str::SmolStr;
 
 use crate::stored::SubscriptionId;
 
-/// How often a subscription that waits must ask again.
-pub const FEED_TURN_POLL: Duration = Duration::from_millis(25);
+/// How often a subscription that waits must ask again, unless they are very many.
+const POLL: Duration = Duration::from_millis(25);
 /// One that has not asked for this long has no place any more, be it in a turn or in the queue.
 const IDLE: Duration = Duration::from_millis(500);
 /// A turn ends once it has read so many times what it holds in the cache, since the next may have to fetch that again.
@@ -22,6 +23,8 @@ const TIMES_HELD: u64 = 8;
 /// A slow consumer's ends after this time.
 const TURN_MAX: Duration = Duration::from_secs(4);
 const REVIEW_EVERY: Duration = Duration::from_millis(10);
+/// Reviews and polls cost by the number of readers. So among many they come less often, and take a bounded part of the lane's time.
+const PAUSE_PER_READER: Duration = Duration::from_micros(5);
 
 /// A subscription of a feed's partition.
 pub type FeedReader = (ShardId, LedgerId, SubscriptionId);
@@ -32,6 +35,9 @@ pub struct FeedTurns {
     cache_bytes: u64,
     readers: BTreeMap<FeedReader, Place>,
     review_at: Time,
+    /// What those whose turn it is need of the cache together.
+    held: u64,
+    has_waiters: bool,
 }
 
 #[derive(Debug)]
@@ -49,7 +55,13 @@ struct Place {
 impl FeedTurns {
     /// The readers share so much of the cache.
     pub fn new(cache_bytes: u64) -> Self {
-        Self { cache_bytes, readers: BTreeMap::new(), review_at: Time::default() }
+        Self {
+            cache_bytes,
+            readers: BTreeMap::new(),
+            review_at: Time::default(),
+            held: 0,
+            has_waiters: false,
+        }
     }
 
     /// Whether it is this reader's turn. If not, it is queued. `holds` tells what it needs of the cache.
@@ -68,10 +80,20 @@ impl FeedTurns {
         if place.holds == 0 || place.read == Some(0) {
             place.holds = holds().max(1);
         }
-        if is_new || self.review_at <= now {
+        // A newcomer causes no review, since thousands may come at once.
+        if is_new && !self.has_waiters && self.held + place.holds <= self.cache_bytes {
+            (place.read, self.held) = (Some(0), self.held + place.holds);
+        }
+        self.has_waiters |= place.read.is_none();
+        if self.review_at <= now {
             self.review(now);
         }
         self.readers[&reader].read.is_some()
+    }
+
+    /// When a reader that waits is to ask again.
+    pub fn poll_after(&self) -> Duration {
+        POLL.max(PAUSE_PER_READER * self.readers.len() as u32)
     }
 
     /// Counts a read that has begun.
@@ -83,32 +105,59 @@ impl FeedTurns {
 
     /// Ends the turns that are over, and begins as many as fit. One that ends goes on at once unless somebody waits.
     fn review(&mut self, now: Time) {
-        self.review_at = now + REVIEW_EVERY;
         let keeps_idle = probe::planted(probe::Bug::IdleFeedKeepsItsTurn);
-        self.readers.retain(|_, place| now - place.asked_at < IDLE || keeps_idle);
-        let (mut held, mut by_namespace, mut waiting) = (0, BTreeMap::<SmolStr, usize>::new(), Vec::new());
+        let waiters_idle = IDLE.max(4 * self.poll_after());
+        self.readers.retain(|_, place| {
+            now - place.asked_at < if place.read.is_some() { IDLE } else { waiters_idle } || keeps_idle
+        });
+        self.review_at = now + REVIEW_EVERY.max(PAUSE_PER_READER * self.readers.len() as u32);
+        self.held = 0;
+        let mut namespaces = BTreeMap::<SmolStr, Queue>::new();
         for place in self.readers.values_mut() {
             let is_over = |read: &mut u64| *read >= TIMES_HELD * place.holds || now - place.since >= TURN_MAX;
             if !keeps_idle && place.read.take_if(is_over).is_some() {
                 place.since = now;
             }
+            let queue = namespaces.entry(place.namespace.clone()).or_default();
             if place.read.is_some() {
-                held += place.holds;
-                *by_namespace.entry(place.namespace.clone()).or_default() += 1;
+                self.held += place.holds;
+                queue.turns += 1;
             } else {
-                waiting.push(place);
+                queue.waiting.push(place);
             }
         }
-        // The namespace with the fewest turns goes first, so that one with many subscriptions holds up only itself.
-        while let Some(next) = (0..waiting.len())
-            .min_by_key(|&index| (by_namespace.get(&waiting[index].namespace).copied(), waiting[index].since))
-            .filter(|&next| held == 0 || held + waiting[next].holds <= self.cache_bytes)
-        {
-            let place = waiting.swap_remove(next);
+        let mut queues = Vec::from_iter(namespaces.into_values());
+        queues.iter_mut().for_each(|queue| queue.waiting.sort_by_key(|place| Reverse(place.since)));
+        let mut order =
+            BTreeSet::from_iter(queues.iter().enumerate().filter_map(|(index, queue)| queue.rank(index)));
+        self.has_waiters = false;
+        while let Some((.., index)) = order.pop_first() {
+            let queue = &mut queues[index];
+            let place = queue.waiting.pop().expect("only a queue with a waiter has a rank");
+            if self.held > 0 && self.held + place.holds > self.cache_bytes {
+                self.has_waiters = true;
+                break;
+            }
             (place.since, place.read) = (now, Some(0));
-            held += place.holds;
-            *by_namespace.entry(place.namespace.clone()).or_default() += 1;
+            self.held += place.holds;
+            queue.turns += 1;
+            order.extend(queue.rank(index));
         }
+    }
+}
+
+/// One namespace's readers, during a review.
+#[derive(Default)]
+struct Queue<'a> {
+    turns: usize,
+    /// The one that has waited longest is last.
+    waiting: Vec<&'a mut Place>,
+}
+
+impl Queue<'_> {
+    /// The namespace with the fewest turns goes first, so that one with many subscriptions holds up only itself.
+    fn rank(&self, index: usize) -> Option<(usize, Time, usize)> {
+        Some((self.turns, self.waiting.last()?.since, index))
     }
 }
 
@@ -154,6 +203,18 @@ mod tests {
     fn a_namespace_with_many_readers_does_not_hold_up_another() {
         let (counts, _) = reads(&[&["a"; 30][..], &["b"]].concat(), |_| u64::MAX);
         assert!(counts[30] > 5_500, "{counts:?}");
+    }
+
+    #[test]
+    fn a_crowd_of_newcomers_causes_no_review() {
+        let (mut turns, start) = (FeedTurns::new(6 * ROW), Time::default());
+        assert!(turns.ask(start, reader(0), "a", || ROW));
+        let review_at = turns.review_at;
+        let admitted = (1..50_000)
+            .filter(|&number| turns.ask(start + Duration::from_millis(1), reader(number), "a", || ROW));
+        assert_eq!((admitted.count(), turns.review_at), (5, review_at));
+        turns.ask(review_at, reader(0), "a", || ROW);
+        assert_eq!(turns.review_at - review_at, Duration::from_millis(250));
     }
 
     #[test]

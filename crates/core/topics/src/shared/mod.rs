@@ -39,7 +39,6 @@ pub use self::disk_room::DiskRoom;
 pub use self::dropped::{DropCounts, DropTotals, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
-pub use self::feed_turns::FEED_TURN_POLL;
 use self::feed_turns::FeedTurns;
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;

@@ -16,7 +16,7 @@ use crate::feed::FeedPartition;
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
-use crate::shared::{Admission, BacklogRead, Context, FEED_TURN_POLL};
+use crate::shared::{Admission, BacklogRead, Context};
 use crate::shelf::Shelves;
 use crate::stored::SubscriptionId;
 
@@ -125,7 +125,7 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
             self.cx.shared.feed_turns.ask(now, reader, self.name.namespace(), || record.held_by_a_feed());
         if !has_turn {
             probe::reached("feed: waits for its turn at the bucket");
-            self.wake_after(FEED_TURN_POLL);
+            self.wake_after(self.cx.shared.feed_turns.poll_after());
         }
         has_turn
     }
