@@ -77,4 +77,5 @@ records! {
     "live/storage-level" => ledger::Level,
     "live/busy/lowest-level" => crate::level::Floor,
     "live/roster" => crate::roster::Entry,
+    "live/keeper" => crate::backup::keeper::Keeping,
 }

@@ -22,6 +22,9 @@ pub struct Deletion {
     pub done: Vec<u32>,
 }
 
+/// What a topic is said to be growing to once its deletion is decided, since it may come back with any number.
+pub const ANY_PARTITIONS: u32 = u32::MAX;
+
 /// The path under which a *clearance* is recorded, which is the deletion of all the plain topics of a namespace. Its
 /// partitions are the shards. It needs level 2.
 pub fn clearance_of(namespace: &str) -> String {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use ledger::ShardId;
 
+use crate::intents::ANY_PARTITIONS;
 use crate::{TopicName, TopicPath, feed};
 
 /// See the module.
@@ -15,12 +16,14 @@ pub struct Sharding {
     shards: u32,
     feeds: BTreeSet<TopicPath>,
     lookalikes: BTreeSet<TopicPath>,
+    /// The feeds whose deletion is decided.
+    doomed: BTreeSet<TopicPath>,
 }
 
 impl Sharding {
     /// For a cluster with so many shards.
     pub fn new(shards: u32) -> Self {
-        Self { shards, feeds: BTreeSet::new(), lookalikes: BTreeSet::new() }
+        Self { shards, feeds: BTreeSet::new(), lookalikes: BTreeSet::new(), doomed: BTreeSet::new() }
     }
 
     /// Takes a change to a topic's number of partitions.
@@ -33,9 +36,20 @@ impl Sharding {
         }
     }
 
-    /// This shard's partition of each listed feed.
+    /// Takes a change to the number of partitions that a topic may have at any moment.
+    pub fn set_growing(&mut self, topic: &TopicPath, partitions: Option<u32>) {
+        if partitions == Some(ANY_PARTITIONS) && feed::is_feed(topic) {
+            self.doomed.insert(topic.clone());
+        } else {
+            self.doomed.remove(topic);
+        }
+    }
+
+    /// This shard's partition of each listed feed that is not being deleted.
     pub fn feeds_in(&self, shard: ShardId) -> impl Iterator<Item = TopicName> {
-        self.feeds.iter().filter_map(move |feed| TopicName::from_path(feed).ok()?.partition(shard.0).ok())
+        self.feeds
+            .difference(&self.doomed)
+            .filter_map(move |feed| TopicName::from_path(feed).ok()?.partition(shard.0).ok())
     }
 
     /// Whether it is a feed's partition, if it exists.

@@ -605,7 +605,10 @@ impl Lane {
                 shards.shared.policies.set_partitions(topic.clone(), partitions);
                 self.catalogue.set_partitions(topic, partitions);
             }
-            Change::Growing(topic, partitions) => self.catalogue.set_growing(topic, partitions),
+            Change::Growing(topic, partitions) => {
+                shards.shared.sharding.set_growing(&topic, partitions);
+                self.catalogue.set_growing(topic, partitions);
+            }
             Change::BusyTopics(lane, busy) => self.lookups.busy_first.hear(&lane, busy),
             Change::Roster(..) => {}
             Change::AbortedBelow(number) => shards.shared.aborted_below = number,

@@ -6,7 +6,7 @@
 use ledger::{Revision, Versioned};
 use probe::Bug;
 pub use records::intents::Start;
-use records::intents::{Deletion, Growth, IntentId};
+use records::intents::{ANY_PARTITIONS, Deletion, Growth, IntentId};
 use records::partitions::partition_of;
 use records::{TopicPath, namespace_of};
 
@@ -64,19 +64,38 @@ pub async fn begin(
 /// Tells the brokers that the topic of a decided deletion may come back with any number of partitions, as a growth tells
 /// them of one. Returns whether it is partitioned. If so, it must not be forgotten before they have heard.
 pub async fn announce(store: &impl Store, topic: &str, id: IntentId) -> Result<bool, Failure> {
-    const ANY: u32 = u32::MAX;
     while let Some(intent) = find(store, topic, id).await?.filter(|it| it.value.partitions > 0) {
-        if store.get::<u32>(key::growing(topic)).await?.is_some_and(|it| it.value == ANY) {
+        if store.get::<u32>(key::growing(topic)).await?.is_some_and(|it| it.value == ANY_PARTITIONS) {
             return Ok(true);
         }
-        // A growth that finished now would take the announcement back.
-        let writes = [Op::Delete(key::growth(topic)), Op::put(key::growing(topic), &ANY)];
-        let txn = Txn::of(writes.into_iter().chain([limits::announcement(store).await?]));
+        let txn = Txn::of(announcement(store, topic).await?);
         if store.transact(txn.guarded(key::deletion(topic), intent.revision)).await?.guards_held {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+async fn announcement(store: &impl Store, topic: &str) -> Result<[Op; 3], Failure> {
+    // A growth that finished now would take the announcement back.
+    let growth = Op::Delete(key::growth(topic));
+    Ok([growth, Op::put(key::growing(topic), &ANY_PARTITIONS), limits::announcement(store).await?])
+}
+
+/// Decides it, if it is still recorded, and returns what was written. A feed's is [announced](announce) in the same step,
+/// since an owner that has lost some of its history makes the partitions of every other listed feed again.
+pub async fn decide(store: &impl Store, topic: &str, id: IntentId) -> Result<Option<Deletion>, Failure> {
+    while let Some(Versioned { revision, value }) = find(store, topic, id).await? {
+        let deletion = Deletion { is_decided: true, ..value };
+        let mut writes = vec![Op::put(key::deletion(topic), &deletion)];
+        if records::feed::is_feed(topic) && deletion.partitions > 0 {
+            writes.extend(announcement(store, topic).await?);
+        }
+        if store.transact(Txn::of(writes).guarded(key::deletion(topic), revision)).await?.guards_held {
+            return Ok(Some(deletion));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether a deletion is recorded for this topic, for the one that it is a partition of, or for its namespace.

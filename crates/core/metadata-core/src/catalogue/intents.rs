@@ -27,9 +27,7 @@ pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> 
             Reply::Deletion(deletions::find(store, topic, id).await?.map(|found| found.value))
         }
         Call::ShowLife(id) => Reply::Deletion(deletions::update(store, topic, id, |_| {}).await?),
-        Call::Decide(id) => {
-            Reply::Deletion(deletions::update(store, topic, id, |deletion| deletion.is_decided = true).await?)
-        }
+        Call::Decide(id) => Reply::Deletion(deletions::decide(store, topic, id).await?),
         Call::NoteDeleted(id, partitions) => {
             let note = |deletion: &mut Deletion| {
                 deletion.done.extend(&partitions);

@@ -161,6 +161,17 @@ async fn lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_lease_before_
 }
 
 #[tokio::test]
+async fn lanes_hear_of_a_feeds_deletion_as_it_is_decided() {
+    let (store, feed, id) = (store(), "public/default/van-*", IntentId(1));
+    store.transact(Txn::of([Op::put(crate::key::topic(feed), &1_u32)])).await.unwrap();
+    deletions::begin(&store, feed, deletions::now(&store).await.unwrap(), true, id).await.unwrap();
+    let told = async || store.get::<u32>(crate::key::growing(feed)).await.unwrap().map(|it| it.value);
+    assert_eq!(told().await, None);
+    assert!(deletions::decide(&store, feed, id).await.unwrap().unwrap().is_decided);
+    assert_eq!(told().await, Some(records::intents::ANY_PARTITIONS));
+}
+
+#[tokio::test]
 async fn a_name_is_plain_or_partitioned_and_partitions_only_grow() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();

@@ -51,6 +51,8 @@ pub const FLOOR: &str = "/ledgerline/live/busy/lowest-level";
 pub const MEMBERS: &str = "/ledgerline/live/member/";
 /// The members, brokers and gateways that ought to run. Earlier builds pass over it, so it is written at any level.
 pub const ROSTER: &str = "/ledgerline/live/roster/";
+/// The broker that writes the restore points, if that is not the first or must be relieved. It needs level 2.
+pub(crate) const KEEPER: &str = "/ledgerline/live/keeper";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const TENANTS: &str = "/ledgerline/tenant/";
@@ -371,6 +373,7 @@ mod tests {
             "it ends with the process that wrote it",
         ),
         (&[ROSTER], "the nodes that run enter themselves again"),
+        (&[KEEPER], "the first broker keeps the backup until it must be relieved again"),
         (&[PROVIDER_KEYS], "the brokers fetch them again"),
         (&[BACKED_UP], "only a metric shows it, and the keeper finds it in the bucket"),
         (&[MOVES], "the balancer plans afresh"),

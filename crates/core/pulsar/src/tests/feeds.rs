@@ -696,6 +696,22 @@ fn a_feed_that_may_be_newer_than_the_catalogue_outlives_a_later_accepted_loss() 
 }
 
 #[test]
+fn a_skip_of_the_numbering_makes_a_listed_feed_again_unless_that_is_being_deleted() {
+    for growing in [None, Some(records::intents::ANY_PARTITIONS)] {
+        let (mut rig, listed) = (fleet(), "public/default/gone-*".into());
+        drive(&mut rig, 0..2);
+        rig.shared.sharding = records::Sharding::new(1);
+        rig.shared.sharding.set_partitions(&listed, Some(1));
+        rig.shared.sharding.set_growing(&listed, growing);
+        rig.wait(1_000);
+        rig.roll();
+        rig.log.skip_ahead();
+        rig.crash();
+        assert_eq!(rig.topics.has(&TopicName::parse("gone-*-partition-0").unwrap()), growing.is_none());
+    }
+}
+
+#[test]
 fn a_message_is_in_its_feed_once_it_has_its_receipt() {
     let mut rig = fleet();
     rig.wait(5_000);

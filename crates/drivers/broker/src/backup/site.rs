@@ -169,7 +169,11 @@ impl Lookout {
         match found {
             (Ok(Some(promotion)), _) => Ok(Some(Site::Superseded(promotion.successor))),
             (_, Ok(Some(last))) => Ok(Some(Site::HandedOver(last))),
-            (Ok(None), Ok(None)) => self.renew_mandate(bucket, asked).await.map(|()| None),
+            (Ok(None), Ok(None)) => {
+                self.renew_mandate(bucket, asked).await?;
+                self.station.state().bucket_seen_at = Some(Instant::now());
+                Ok(None)
+            }
             (Err(cause), _) => {
                 tracing::warn!(%cause, "a promotion of another site would go unnoticed");
                 Err(cause)

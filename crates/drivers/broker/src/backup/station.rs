@@ -36,6 +36,8 @@ pub struct State {
     pub backed_up: Option<(WallTime, Instant)>,
     /// The same for the newest far point.
     far_point: Option<(WallTime, Instant)>,
+    /// When the bucket last answered a look for another site's marker.
+    pub bucket_seen_at: Option<Instant>,
     /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
     pub examining: Option<u64>,
     pub examined: Option<(u64, Result<backup::Findings, String>)>,

@@ -1,5 +1,6 @@
 //! The store's part in backups: what a beat reads, and how a new store is filled from a restore point.
 
+pub mod keeper;
 mod restore;
 pub mod site;
 

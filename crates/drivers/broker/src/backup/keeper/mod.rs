@@ -1,4 +1,5 @@
-//! The keeper of the backup, which is the first broker by name, at home if any is. It leads the beats, and writes their restore points.
+//! The keeper of the backup, which is the first broker by name, at home if any is, [unless that has been relieved](keeper).
+//! It leads the beats, and writes their restore points.
 
 mod far;
 
@@ -15,6 +16,7 @@ use ledger::catalogue_copy::Write;
 use ledger::{Key, NodeName, Revision, WallTime};
 use metadata::Client;
 use metadata::backup::Owners;
+use metadata::backup::keeper::{self, Candidate};
 use metadata::backup::site::{self, Site};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -28,12 +30,15 @@ use crate::clock_check::ClockCheck;
 /// The loss is a period, an upload and two beats at most. With the defaults that leaves a minute of five for the upload.
 const BEATS_PER_PERIOD: u32 = 6;
 const RETRY: Duration = Duration::from_secs(1);
+/// A keeper that the bucket has not answered for this long lets another take over.
+const BUCKET_SILENCE_MAX: Duration = Duration::from_secs(8);
 /// With more of the catalogue's changes waiting for a point, it is cheaper to begin a new series.
 const CHANGES_MAX: usize = 1 << 20;
 
 struct Keeper {
     name: NodeName,
     home: lane::Home,
+    is_at_home: bool,
     etcd: Client,
     bucket: Bucket,
     station: Arc<Station>,
@@ -99,6 +104,7 @@ pub async fn keep_for_ever(
     let keeper = Keeper {
         name: config.name.clone(),
         home: config.home(),
+        is_at_home: !config.home().excludes(ledger::racks::named(config.rack.as_deref()).as_ref()),
         etcd,
         bucket,
         station,
@@ -107,7 +113,7 @@ pub async fn keep_for_ever(
     };
     let mut quiet_until = Instant::now() + RETRY;
     loop {
-        keeper.until_first_is(true).await;
+        keeper.until_keeping_is(true).await;
         tokio::select! {
             Err(cause) = keeper.keep() => {
                 if quiet_until <= Instant::now() {
@@ -115,7 +121,7 @@ pub async fn keep_for_ever(
                     quiet_until = Instant::now() + interval.max(5 * RETRY);
                 }
             }
-            () = keeper.until_first_is(false) => {}
+            () = keeper.until_keeping_is(false) => {}
         }
         sleep(interval.min(5 * RETRY)).await;
     }
@@ -141,9 +147,16 @@ impl Keeper {
         Ok(brokers.min_by_key(|(_, broker)| self.home.excludes(broker.rack.as_ref())).map(|(name, _)| name))
     }
 
-    async fn until_first_is(&self, wanted: bool) {
-        let is_first = |first: Option<NodeName>| first.as_ref() == Some(&self.name);
-        while self.first_broker().await.ok().map(is_first) != Some(wanted) {
+    async fn is_keeping(&self) -> Result<bool, metadata::Error> {
+        let is_first = self.first_broker().await?.as_ref() == Some(&self.name);
+        let reaches_bucket =
+            self.station.state().bucket_seen_at.is_some_and(|at| at.elapsed() < BUCKET_SILENCE_MAX);
+        let me = Candidate { name: &self.name, is_first, is_at_home: self.is_at_home, reaches_bucket };
+        keeper::take_turn(&self.etcd, me).await
+    }
+
+    async fn until_keeping_is(&self, wanted: bool) {
+        while self.is_keeping().await != Ok(wanted) {
             sleep(self.interval.min(5 * RETRY)).await;
         }
     }
