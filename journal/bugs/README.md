@@ -140,6 +140,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Kafka group's members grew without a limit](a-kafka-groups-members-grew-without-a-limit.md)
 - [A Kafka group's successor knew members that had gone](a-kafka-groups-successor-knew-members-that-had-gone.md)
 - [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
+- [A keeper that had lost the bucket stopped all restore points](a-keeper-without-the-bucket-stopped-all-points.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
 - [A large snapshot stopped its shard for good](large-snapshot-stopped-its-shard.md)
@@ -174,6 +175,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A message above the announced size stopped its consumers](oversized-message-stopped-consumers.md)
 - [A message outlived its time to live after a takeover](younger-after-a-takeover.md)
 - [A message that matched two filters carried one subscription identifier](overlapping-filters-lost-an-identifier.md)
+- [A migration succeeded although the target differed](a-migration-left-things-behind.md)
+- [A migration took another topic's IDs for its source's](a-migration-believed-an-earlier-leg.md)
 - [A million delayed messages stopped a subscription](delays-stopped-a-subscription.md)
 - [A misspelt policy was accepted](misspelt-policy.md)
 - [A move fails the acks that are under way](a-move-fails-an-ack.md)
@@ -236,6 +239,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A reader that started in the past skipped the table](a-rollback-skipped-the-table.md)
 - [A reader with a queue of one read nothing after its start ID](reader-with-a-queue-of-one.md)
 - [A rebuild believed an old copy of a disk](a-rebuild-believed-an-old-disk.md)
+- [A rebuild brought a deleted feed back, unlisted](a-rebuild-revived-a-deleted-feed.md)
 - [A rebuild forgot a hand-over, and which bucket was the cluster's](a-rebuild-forgot-the-site-and-the-bucket.md)
 - [A rebuild forgot a rack](a-rebuild-forgot-a-rack.md)
 - [A rebuild gave a Kafka group a deleted topic's offset](a-rebuild-revived-a-groups-offset.md)
@@ -257,6 +261,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A refused subscription still created its topic](a-refused-subscription-created-its-topic.md)
 - [A refused unsubscribe left its consumer detached](refused-unsubscribe-left-a-consumer-detached.md)
 - [A release overtook its ack, so a message came twice at QoS 2](a-release-overtook-its-ack.md)
+- [A repair's scans passed its rate](a-scan-passed-the-repairs-rate.md)
 - [A repeat from inside Go's last batch is stored, if its IDs are not consecutive](a-repeat-inside-a-sparse-batch.md)
 - [A repeated growth brought back a deleted subscription](a-repeated-growth-revived-a-subscription.md)
 - [A repeated promotion hid its numbers from a successor](a-repeated-promotion-hid-its-numbers.md)
@@ -554,6 +559,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [librdkafka took a broker's doubt for an unknown topic](librdkafka-took-doubt-for-an-unknown-topic.md)
 - [Long lists of topics piled up before a slow lane](a-long-list-left-its-room-early.md)
 - [Lookups were redirected in a circle](lookups-went-in-a-circle.md)
+- [Many services behind on a feed stopped a lane](feeds-turns-stopped-a-lane.md)
 - [Marks of expiry from before a restore deleted at once](old-marks-of-expiry-deleted-at-once.md)
 - [Members whose disks had been full never formed a quorum again](full-members.md)
 - [Message IDs fell, or one named two messages](ids-fell.md)

@@ -74,7 +74,7 @@ def mistakes(home, away):
     home.must("POST", f"persistent/{NAMESPACE}/unwanted/terminate")
     must_refuse("--leave terminated", "plan", home, away)
     must_refuse("--leave terminated", "copy", home, away)
-    leave = "--leave", "unwanted"
+    leave = "--leave", "topic:unwanted"
     send(home, "positions", "52.1,4.3", key="truck-9")
     home.must("PUT", f"persistent/{NAMESPACE}/positions/compaction")
     require(wait_until(lambda: home.must("GET", f"persistent/{NAMESPACE}/positions/compaction")["status"] == "SUCCESS", 60), "no compaction")
@@ -85,6 +85,7 @@ def mistakes(home, away):
     must_refuse("leads to the source", "copy", home, mixed, *leave)
     must_migrate("copy", home, away, *leave)
     expect("the time to live while copying", away.must("GET", f"namespaces/{NAMESPACE}/messageTTL") or 0, 0)
+    expect("a topic's cap while copying", away.must("GET", f"persistent/{NAMESPACE}/scans/maxConsumers"), None)
     must_refuse("Are the two sides swapped", "copy", away, home)
 
     client = home.client()
@@ -101,6 +102,11 @@ def mistakes(home, away):
     home.must("POST", f"persistent/{NAMESPACE}/parts/partitions", 3)
     subscribe(home, "late")
     send(home, "late", "c")
+    quota = f"namespaces/{NAMESPACE}/backlogQuota?backlogQuotaType=destination_storage"
+    size = home.must("GET", f"persistent/{NAMESPACE}/scans/stats?subscriptionBacklogSize=true")["subscriptions"]["s"]["backlogSize"]
+    home.must("POST", quota, {"limitSize": size + 10, "policy": "consumer_backlog_eviction"})
+    must_refuse("would drop some of it", "finish", home, away, *leave)
+    home.must("DELETE", quota)
     must_migrate("finish", home, away, *leave)
     must_refuse("has already moved", "copy", home, away, *leave)
 
@@ -128,7 +134,7 @@ def changes(home, away):
     """What is deleted, lifted or revoked on the source, after a copy or while the namespace is away, does not come back."""
     home.make_namespace()
     topics = f"persistent/{NAMESPACE}"
-    for topic in "scans", "gone-0", "gone-1":
+    for topic in "scans", "labelled", "gone-0", "gone-1":
         subscribe(home, topic)
         send(home, topic, "a")
     for leg, (source, target) in enumerate([(home, away), (away, home)]):
@@ -136,7 +142,11 @@ def changes(home, away):
         source.must("POST", f"{topics}/scans/messageTTL?messageTTL=3600")
         source.must("POST", f"namespaces/{NAMESPACE}/permissions/staff-{leg}", ["consume"])
         require(wait_until(lambda source=source: source.must("GET", f"{topics}/scans/messageTTL"), 30), "the time to live is not set")
+        source.must("PUT", f"{topics}/labelled/properties", {"owner": "docks", "gone": "soon"})
         must_migrate("copy", source, target)
+        source.must("PUT", f"{topics}/labelled/properties", {"owner": f"yard-{leg}"})
+        source.must("DELETE", f"{topics}/labelled/properties?key=gone")
+        source.must("PUT", f"{topics}/labelled/subscription/s/properties", {"leg": str(leg)})
         kept = {"retentionTimeInMinutes": 600 + leg, "retentionSizeInMB": -1}
         source.must("DELETE", f"{topics}/scans/messageTTL")
         source.must("POST", f"{topics}/scans/retention", kept)
@@ -146,6 +156,9 @@ def changes(home, away):
             must_refuse(words, "finish", source, target)
             target.must("DELETE", f"{topics}/{path}?force=true")
         must_migrate("finish", source, target)
+        labels = {key: value for key, value in target.must("GET", f"{topics}/labelled/properties").items() if "migration" not in key}
+        expect("a topic's properties", labels, {"owner": f"yard-{leg}"})
+        expect("a subscription's properties", target.must("GET", f"{topics}/labelled/subscription/s/properties"), {"leg": str(leg)})
         expect("a time to live that was lifted", target.must("GET", f"{topics}/scans/messageTTL"), None)
         expect("a retention that was set late", target.must("GET", f"{topics}/scans/retention"), kept)
         expect("the permissions", target.must("GET", f"namespaces/{NAMESPACE}/permissions"), {"staff-1": ["consume"]} if leg else {})

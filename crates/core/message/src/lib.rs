@@ -29,7 +29,8 @@ pub use device::{DeviceStamp, EXPIRY_SECONDS};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, java_hash, key_hash, key_slot};
 pub use metadata::{
-    BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
+    BATCH_MESSAGES_MAX, BatchEntries, COPIED_FROM_KAFKA, Chunk, Metadata, append_numbered_to_batch,
+    append_to_batch,
 };
 pub use parts::{Part, PartProperties};
 pub use series::Series;

@@ -42,6 +42,8 @@ pub(crate) const NONCE: u64 = 2039;
 pub(crate) const INDEX: u64 = 2038;
 /// Nor this one, which only the batches of Kafka's producers have.
 pub(crate) const SERIES: u64 = 2037;
+/// Nor this one, which stands for that in a batch that a client has copied. Only a broker may write a series.
+pub const COPIED_FROM_KAFKA: u64 = 2031;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -100,6 +102,8 @@ pub struct Metadata<'a> {
     pub source_slot: Option<u16>,
     /// Whether it has a [stamp](crate::DeviceStamp).
     pub has_device_stamp: bool,
+    /// Whether it has the field [`COPIED_FROM_KAFKA`].
+    pub is_copied_from_kafka: bool,
     /// The bytes of its [index](Self::index), once the broker has added that.
     pub index_bytes: Option<&'a [u8; 8]>,
     /// The bytes of its [series](Self::series).
@@ -159,6 +163,7 @@ impl<'a> Metadata<'a> {
                 (SERIES, Value::Bytes(series)) => {
                     metadata.series_bytes = Series::fits(series).then_some(series)
                 }
+                (COPIED_FROM_KAFKA, _) => metadata.is_copied_from_kafka = true,
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -190,6 +195,11 @@ impl<'a> Metadata<'a> {
     /// Where it lies among its producer's batches, if it has come by Kafka's protocol.
     pub fn series(&self) -> Option<Series> {
         self.series_bytes.map(Series::from_bytes)
+    }
+
+    /// Whether one of Kafka's producers has made it, here or in the cluster that it was migrated from.
+    pub fn is_kafkas(&self) -> bool {
+        self.series_bytes.is_some() || self.is_copied_from_kafka
     }
 
     /// How many indices the entry takes. A chunked message has its index at its last chunk.

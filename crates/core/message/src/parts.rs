@@ -83,7 +83,7 @@ impl<'a> Part<'a> {
 
     /// The time that its producer gave it. Kafka's producers date each record, and all others a whole entry.
     pub fn time(&self, entry: &Metadata) -> Option<u64> {
-        if entry.series_bytes.is_some() { self.event_time } else { Some(entry.publish_time) }
+        if entry.is_kafkas() { self.event_time } else { Some(entry.publish_time) }
     }
 
     /// Adds it to the payload of a batch, with these properties.

@@ -5,6 +5,7 @@ use message::*;
 #[test]
 fn every_field_of_the_metadata_survives() {
     let metadata = Metadata {
+        is_copied_from_kafka: false,
         source_slot: None,
         has_device_stamp: false,
         index_bytes: None,

@@ -11,7 +11,7 @@ use crate::error::{Result, refuse, retry};
 use crate::listing::{Listed, Listing};
 use crate::reading::Reading;
 use crate::server::Server;
-use crate::stamp::Stamp;
+use crate::stamp::{Source, Stamp};
 use crate::tip::Chain;
 
 /// What to do if the source owes a subscription a message that the target would not send it.
@@ -25,13 +25,14 @@ pub enum Surplus {
 
 /// A message of the target that is before all that is `owed`, and as late as the anchors allow.
 /// One ack through it spares listing what the subscription has long consumed.
-pub fn floor_for(owed: &Listing, chain: &Chain, target: &impl Server) -> Result<Option<Id>> {
+pub fn floor_for(owed: &Listing, chain: &Chain, source: Source, target: &impl Server) -> Result<Option<Id>> {
     let Some(first) = owed.values().find(|listed| listed.is_owed()).map(|listed| listed.identity.id) else {
         return Ok(chain.last);
     };
     let Some(tip) = chain.tip else { return Ok(None) };
     let (mut id, mut stamp) = (tip.identity.id, tip.stamp);
-    while let Some(Stamp { origin, anchor, .. }) = stamp {
+    let is_comparable = |stamp: &Stamp| stamp.source == source || planted(Bug::MigrationTrustsEarlierLegs);
+    while let Some(Stamp { origin, anchor, .. }) = stamp.filter(is_comparable) {
         if origin < first || (origin == first && planted(Bug::MigrationFloorTakesFirstOwed)) {
             return Ok(Some(id));
         }
@@ -45,13 +46,16 @@ pub fn floor_for(owed: &Listing, chain: &Chain, target: &impl Server) -> Result<
     Ok(None)
 }
 
+/// What [`difference`] finds.
+pub struct Difference {
+    /// Each entry to ack, with the messages that are to be left of it.
+    pub acks: Vec<(Id, Option<Bits>)>,
+    /// How many entries the target will not send, or not with all that the source owes of them.
+    pub forgone: usize,
+}
+
 /// The acks that turn what the target's subscription `has` into what the source's is `owed`.
-pub fn difference(
-    name: &str,
-    owed: &Listing,
-    has: &Listing,
-    surplus: Surplus,
-) -> Result<Vec<(Id, Option<Bits>)>> {
+pub fn difference(name: &str, owed: &Listing, has: &Listing, surplus: Surplus) -> Result<Difference> {
     let messages = || has.values().filter(|listed| listed.is_owed());
     let by_origin: BTreeMap<Id, &Listed> =
         messages().filter_map(|it| Some((it.identity.origin?, it))).collect();
@@ -59,7 +63,7 @@ pub fn difference(
     for piece in has.values().filter_map(|listed| listed.chunk.as_deref()) {
         pieces.entry(&piece.uuid).or_default().insert(piece.index);
     }
-    let (mut kept, mut kept_uuids) = (BTreeMap::new(), BTreeSet::new());
+    let (mut kept, mut kept_uuids, mut forgone) = (BTreeMap::new(), BTreeSet::new(), 0);
     for wanted in owed.values().filter(|listed| listed.is_owed()) {
         let original = wanted.identity.origin.and_then(|origin| has.get(&origin));
         let twin =
@@ -68,6 +72,7 @@ pub fn difference(
                     && (twin.unacked.includes(&wanted.unacked) || surplus == Surplus::Keep)
                     && twin.chunk.as_ref().is_none_or(|it| pieces[&it.uuid[..]].len() == it.count as usize)
             });
+        forgone += usize::from(twin.is_none_or(|twin| !twin.unacked.includes(&wanted.unacked)));
         match twin {
             Some(twin) => {
                 if kept.insert(twin.identity.id, twin.unacked.common_with(&wanted.unacked)).is_some() {
@@ -96,5 +101,8 @@ pub fn difference(
         (None, Some(piece)) if !listed.is_owed() && kept_uuids.contains(&piece.uuid) => None,
         (None, _) => Some((id, None)),
     };
-    Ok(has.iter().filter(|(_, listed)| listed.is_counted).filter_map(ack).collect())
+    Ok(Difference {
+        acks: has.iter().filter(|(_, listed)| listed.is_counted).filter_map(ack).collect(),
+        forgone,
+    })
 }

@@ -10,12 +10,12 @@ use probe::{Bug, planted};
 use crate::chunks::{Assembled, Assembly};
 use crate::entry::{Entry, Id};
 use crate::error::{Result, refuse, retry};
-use crate::handover::noted;
+use crate::handover::{Note, noted};
 use crate::reading::{Reading, last_of};
 use crate::schemas::Schemas;
 use crate::search::Search;
-use crate::server::{Cursor, Producer, Server};
-use crate::stamp::{Identity, Stamp, copy_of};
+use crate::server::{Cursor, Producer, Server, Stats};
+use crate::stamp::{Identity, Source, Stamp, copy_of};
 use crate::tip::{BOOKMARK, Chain, Tip};
 
 /// How much is done at a time.
@@ -61,11 +61,13 @@ pub struct Copied {
 pub fn copy(
     source: &impl Server,
     target: &impl Server,
+    leg: u32,
     tuning: Tuning,
     report: &mut dyn FnMut(Copied),
 ) -> Result<()> {
     let present = target.stats()?.subscriptions;
-    for (name, subscription) in &source.stats()?.subscriptions {
+    let Stats { subscriptions, life, .. } = source.stats()?;
+    for (name, subscription) in &subscriptions {
         // That is slow on Pulsar, so it is better done now than in the pause. It also keeps the copies stored there.
         if name != BOOKMARK && !present.contains_key(name) {
             target.attach(Cursor::Durable {
@@ -75,23 +77,25 @@ pub fn copy(
             })?;
         }
     }
-    catch_up(source, target, last_of(source)?, tuning, report).map(drop)
+    catch_up(source, target, Source { leg, life }, last_of(source)?, tuning, report).map(drop)
 }
 
 /// Copies up to the source's entry `last`.
 pub(crate) fn catch_up(
     source: &impl Server,
     target: &impl Server,
+    present: Source,
     last: Option<Id>,
     tuning: Tuning,
     report: &mut dyn FnMut(Copied),
 ) -> Result<Chain> {
     let chain = Chain::read(target)?;
     let schemas = Schemas::carry(source, target)?;
-    let is_copied = |original: &Identity| Ok(noted(source)?.is_some_and(|copy| copy.is_twin_of(original)));
+    let is_copied =
+        |original: &Identity| Ok(noted(source)?.is_some_and(|note| note.copy.is_twin_of(original)));
     let Some(last) = last else {
         let chain = Chain::read_thoroughly(target, is_copied)?;
-        return Search::new(sought(source, &chain)?).end(None).map(|()| chain);
+        return Search::new(sought(source, present, &chain)?).end(None).map(|()| chain);
     };
     if let Some(tip) = chain.tip
         && is_caught_up(source, tip, last)?
@@ -110,6 +114,7 @@ pub(crate) fn catch_up(
     let mut writer = Writer {
         source,
         target,
+        present,
         tuning,
         report,
         producer,
@@ -128,13 +133,16 @@ pub(crate) fn catch_up(
 }
 
 /// The target's last message, with its ID on the source as its origin if that is known.
-fn sought(source: &impl Server, chain: &Chain) -> Result<Option<Identity>> {
+fn sought(source: &impl Server, present: Source, chain: &Chain) -> Result<Option<Identity>> {
     let Some(Tip { identity: tip, stamp, .. }) = chain.tip else { return Ok(None) };
-    if stamp.is_some() {
+    if stamp.is_some_and(|stamp| stamp.source == present || planted(Bug::MigrationTrustsEarlierLegs)) {
         return Ok(Some(tip));
     }
-    let copy = noted(source)?.filter(|copy| copy.is_twin_of(&tip) || planted(Bug::MigrationTrustsNote));
-    Ok(Some(Identity { origin: copy.map(|copy| copy.id), ..tip }))
+    // The source may have been given this very message since, under another ID than its stamp names.
+    let is_of_tip = |note: &Note| note.copy.is_twin_of(&tip) || planted(Bug::MigrationTrustsNote);
+    let given = noted(source)?.filter(is_of_tip).map(|note| note.copy.id);
+    let stamped = stamp.filter(|stamp| stamp.source.life == present.life).map(|stamp| stamp.origin);
+    Ok(Some(Identity { origin: given.or(stamped), ..tip }))
 }
 
 /// Whether the source's last entry is the target's last message.
@@ -157,6 +165,7 @@ struct Window {
 struct Writer<'a, S, T: Server> {
     source: &'a S,
     target: &'a T,
+    present: Source,
     tuning: Tuning,
     report: &'a mut dyn FnMut(Copied),
     producer: T::Producer,
@@ -171,7 +180,7 @@ struct Writer<'a, S, T: Server> {
 impl<S: Server, T: Server> Writer<'_, S, T> {
     /// In haste it starts near the target's last message, and returns false if a chunked message has begun before that.
     fn copy_until(&mut self, last: Id, is_hasty: bool) -> Result<bool> {
-        let sought = sought(self.source, &self.chain)?;
+        let sought = sought(self.source, self.present, &self.chain)?;
         let resume = self.chain.tip.and_then(|tip| tip.stamp?.resume);
         let start = resume.into_iter().chain(sought.and_then(|sought| sought.origin)).min();
         let mut reading = Reading::from(self.source, start.filter(|_| is_hasty).min(Some(last)))?;
@@ -203,7 +212,7 @@ impl<S: Server, T: Server> Writer<'_, S, T> {
             .stamp
             .map_or_else(|| self.next_anchor(), |stamp| (stamp.anchor, stamp.anchor_ordinal));
         let ordinal = before.map_or(1, |before| before.ordinal + 1);
-        let stamp = Stamp { origin: last.id, ordinal, anchor, anchor_ordinal, resume };
+        let stamp = Stamp { origin: last.id, ordinal, anchor, anchor_ordinal, resume, source: self.present };
         // Clients lose a message whose uuid is that of chunks which a killed process has left behind.
         let uuid =
             (entries.len() > 1).then(|| format!("migrated-{:x}-{}", self.producer.nonce(), stamp.ordinal));

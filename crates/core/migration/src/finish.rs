@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use probe::{Bug, planted};
 
-use crate::acks::{Surplus, difference, floor_for};
+use crate::acks::{Difference, Surplus, difference, floor_for};
 use crate::copy::{Copied, Tuning, catch_up};
 use crate::entry::{Bits, Id};
 use crate::error::{Result, refuse, retry};
 use crate::listing::{Listing, list};
 use crate::reading::last_of;
 use crate::server::{Consumer, Cursor, Kind, Server, Stats, Subscription};
+use crate::stamp::Source;
 use crate::tip::{BOOKMARK, Chain};
 
 /// A target may forget acks in a crash. One that has still not kept them after so many tries never will.
@@ -19,6 +20,7 @@ const ROUNDS_MAX: usize = 6;
 /// What a source that is at rest looks like. If it looks different later, an application has come back.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
+    life: Option<u64>,
     last: Option<Id>,
     subscriptions: BTreeMap<String, Subscription>,
 }
@@ -26,17 +28,19 @@ pub struct Snapshot {
 impl Snapshot {
     /// Fails while the topic is in use.
     pub fn of(source: &impl Server) -> Result<Self> {
-        let mut subscriptions = at_rest(source, "source")?.subscriptions;
+        let Stats { mut subscriptions, life, .. } = at_rest(source, "source")?;
         subscriptions.remove(BOOKMARK);
-        Ok(Self { last: last_of(source)?, subscriptions })
+        Ok(Self { life, last: last_of(source)?, subscriptions })
     }
 
     /// Whether the only change until `later` is that backlogs have shrunk, as they do when messages expire.
     pub fn has_only_shrunk_to(&self, later: &Self) -> bool {
         let mut pairs = self.subscriptions.values().zip(later.subscriptions.values());
-        self.last == later.last
+        (self.life, self.last) == (later.life, later.last)
             && self.subscriptions.keys().eq(later.subscriptions.keys())
-            && pairs.all(|(before, after)| after.backlog <= before.backlog)
+            && pairs.all(|(before, after)| {
+                after.backlog <= before.backlog && after.properties == before.properties
+            })
     }
 }
 
@@ -65,6 +69,8 @@ pub struct Moved {
     pub owed: usize,
     /// How many of those are batches that are acked in part.
     pub partial: usize,
+    /// How many of them the target will not send, or only in part, because its acks were [kept](Surplus::Keep).
+    pub forgone: usize,
     /// The subscriptions that only the target has. They are left as they are.
     pub extra: Vec<String>,
 }
@@ -73,16 +79,20 @@ pub struct Moved {
 pub fn finish(
     source: &impl Server,
     target: &impl Server,
+    leg: u32,
     tuning: Tuning,
     surplus: Surplus,
     report: &mut dyn FnMut(Copied),
 ) -> Result<Moved> {
     let snapshot = Snapshot::of(source)?;
     let mut extra = at_rest(target, "target")?.subscriptions;
-    extra.retain(|name, _| name != BOOKMARK && !snapshot.subscriptions.contains_key(name));
-    let chain = catch_up(source, target, snapshot.last, tuning, report)?;
+    let present = Source { leg, life: snapshot.life };
+    let chain = catch_up(source, target, present, snapshot.last, tuning, report)?;
     let mut debts = Vec::new();
     for (name, subscription) in &snapshot.subscriptions {
+        if extra.remove(name).is_some_and(|there| there.properties != subscription.properties) {
+            target.set_properties(name, &subscription.properties)?;
+        }
         let cursor = Cursor::Durable { name, starts_at_end: false, properties: &subscription.properties };
         let owed = if subscription.backlog == 0 {
             Listing::new()
@@ -91,11 +101,12 @@ pub fn finish(
         };
         debts.push(Debt { name, cursor, owed });
     }
-    move_acks(&debts, &chain, target, surplus)?;
+    extra.remove(BOOKMARK);
+    let forgone = move_acks(&debts, &chain, present, target, surplus)?;
     let owed = || debts.iter().flat_map(|debt| debt.owed.values()).filter(|listed| listed.is_owed());
     let (partial, owed) = (owed().filter(|listed| listed.unacked != Bits::All).count(), owed().count());
     let subscriptions = debts.len();
-    Ok(Moved { snapshot, subscriptions, owed, partial, extra: extra.into_keys().collect() })
+    Ok(Moved { snapshot, subscriptions, owed, partial, forgone, extra: extra.into_keys().collect() })
 }
 
 /// What one subscription is owed on the source.
@@ -105,8 +116,14 @@ struct Debt<'a> {
     owed: Listing,
 }
 
-/// Acks, and compares what the target has saved, until nothing is left to ack.
-fn move_acks(debts: &[Debt], chain: &Chain, target: &impl Server, surplus: Surplus) -> Result<()> {
+/// Acks, and compares what the target has saved, until nothing is left to ack. Returns how many entries are forgone.
+fn move_acks(
+    debts: &[Debt],
+    chain: &Chain,
+    present: Source,
+    target: &impl Server,
+    surplus: Surplus,
+) -> Result<usize> {
     let mut unsettled: Vec<&Debt> = debts.iter().collect();
     // On Pulsar a reload takes several times as long, and most topics are caught up. If one is not after all, it gets the reload.
     if let Some(last) = chain.last
@@ -120,7 +137,7 @@ fn move_acks(debts: &[Debt], chain: &Chain, target: &impl Server, surplus: Surpl
         let saved = target.stats()?.subscriptions;
         unsettled.retain(|debt| saved.get(debt.name).is_none_or(|it| it.backlog > 0));
     }
-    let mut lacking = "";
+    let (mut lacking, mut forgone_by) = ("", BTreeMap::new());
     for round in 0..ROUNDS_MAX {
         // What the first round finds may be acks of a process that was killed, which are not saved yet.
         let is_check = round > 0;
@@ -133,7 +150,8 @@ fn move_acks(debts: &[Debt], chain: &Chain, target: &impl Server, surplus: Surpl
         for debt in unsettled {
             let mut consumer = target.attach(debt.cursor)?;
             if !is_check {
-                floor_for(&debt.owed, chain, target)?.map_or(Ok(()), |floor| consumer.ack_through(floor))?;
+                floor_for(&debt.owed, chain, present, target)?
+                    .map_or(Ok(()), |floor| consumer.ack_through(floor))?;
                 if debt.owed.is_empty() {
                     acked.push(debt);
                     continue;
@@ -143,7 +161,8 @@ fn move_acks(debts: &[Debt], chain: &Chain, target: &impl Server, surplus: Surpl
             if has.last_key_value().is_some_and(|(&id, it)| Some(id) > chain.last && it.is_owed()) {
                 return retry("something has published to the target meanwhile");
             }
-            let acks = difference(debt.name, &debt.owed, &has, surplus)?;
+            let Difference { acks, forgone } = difference(debt.name, &debt.owed, &has, surplus)?;
+            forgone_by.insert(debt.name, forgone);
             consumer.ack(&acks)?;
             if !is_check || !acks.is_empty() {
                 acked.push(debt);
@@ -151,7 +170,7 @@ fn move_acks(debts: &[Debt], chain: &Chain, target: &impl Server, surplus: Surpl
             must_save |= acks.iter().any(|(_, left)| left.is_none());
         }
         unsettled = acked;
-        let Some(first) = unsettled.first() else { return Ok(()) };
+        let Some(first) = unsettled.first() else { return Ok(forgone_by.values().sum()) };
         lacking = first.name;
         // A reload also makes Pulsar forget the acks inside batches, so those are made again afterwards.
         if must_save && target.kind()? == Kind::Pulsar && !planted(Bug::MigrationTrustsAckReceipts) {

@@ -13,14 +13,22 @@ use crate::server::{Consumer, Cursor, Server};
 use crate::stamp::{Identity, Stamp};
 use crate::tip::BOOKMARK;
 
-/// The last copy that this side was given, if it has a note of one.
-pub(crate) fn noted(server: &impl Server) -> Result<Option<Identity>> {
+/// The last copy that one side was given, and in which leg.
+pub(crate) struct Note {
+    pub copy: Identity,
+    leg: i64,
+}
+
+pub(crate) fn noted(server: &impl Server) -> Result<Option<Note>> {
     let parse = |note: String| {
         let numbers: Vec<i64> =
             note.split([' ', ':']).map(|word| word.parse().ok()).collect::<Option<_>>()?;
-        let [ledger, entry, origin_ledger, origin_entry, digest] = numbers[..] else { return None };
+        let [ledger, entry, origin_ledger, origin_entry, digest, leg] = numbers[..] else { return None };
         let origin = Some(Id { ledger: origin_ledger, entry: origin_entry });
-        Some(Identity { id: Id { ledger, entry }, origin, digest: digest.cast_unsigned() })
+        Some(Note {
+            copy: Identity { id: Id { ledger, entry }, origin, digest: digest.cast_unsigned() },
+            leg,
+        })
     };
     Ok(server.note()?.and_then(parse))
 }
@@ -37,15 +45,15 @@ pub fn tidy(target: &impl Server) -> Result<()> {
     if let Some(last) = ends.last {
         let mut reading = Reading::from(target, ends.acked_through.min(ends.last))?;
         while let Some(entry) = reading.next_final_until(last)? {
-            match Identity::of(&entry)? {
-                found if found.origin.is_some() => last_copy = Some(found),
-                _ if last_copy.is_some() => break,
-                _ => {}
+            match Stamp::of(&entry)? {
+                Some(stamp) => last_copy = Some((Identity::of(&entry)?, stamp)),
+                None if last_copy.is_some() => break,
+                None => {}
             }
         }
     }
-    if let Some(Identity { id, origin: Some(origin), digest }) = last_copy {
-        target.set_note(&format!("{id} {origin} {}", digest.cast_signed()))?;
+    if let Some((Identity { id, digest, .. }, Stamp { origin, source, .. })) = last_copy {
+        target.set_note(&format!("{id} {origin} {} {}", digest.cast_signed(), source.leg))?;
     }
     target.delete_bookmark()
 }
@@ -53,7 +61,11 @@ pub fn tidy(target: &impl Server) -> Result<()> {
 /// Whether the source has received a message since the topic was handed over.
 pub fn has_stragglers(source: &impl Server, target: &impl Server) -> Result<bool> {
     let Some(last) = last_of(source)? else { return Ok(false) };
-    let copied = noted(target)?.and_then(|copy| copy.origin);
+    // The later note says how far the two sides are alike. The other may name an ID of a topic that is gone.
+    let copied = match (noted(source)?, noted(target)?) {
+        (Some(own), other) if other.as_ref().is_none_or(|other| other.leg < own.leg) => Some(own.copy.id),
+        (_, other) => other.and_then(|other| other.copy.origin),
+    };
     if copied >= Some(last) {
         return Ok(false);
     }

@@ -20,6 +20,11 @@ impl Schemas {
     /// Adds the versions oldest first, so that the latest is the same on both sides.
     pub fn carry(source: &impl Server, target: &impl Server) -> Result<Self> {
         let mut history: Vec<_> = source.schema(None)?.into_iter().collect();
+        if history.is_empty() && target.schema(None)?.is_some() {
+            return refuse(
+                "its schema has been deleted on the source, but the target still has one; delete it there",
+            );
+        }
         while let Some(earlier) = history.last().and_then(|(version, _)| version.checked_sub(1)) {
             let Some(found) = source.schema(Some(earlier))? else { break };
             history.push(found);

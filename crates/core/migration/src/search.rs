@@ -53,7 +53,7 @@ impl Search {
         let Some(tip) = self.awaited.filter(|tip| !is_dropped(tip)) else { return Ok(()) };
         refuse(format!(
             "the target's last message, {}, is not on the source. Either something else has published to the target, or the \
-             source's retention has dropped that message. To go on without what the target has, delete the topic there",
+             source has dropped that message by its retention or with the whole topic. To go on without what the target has, delete the topic there",
             tip.id
         ))
     }

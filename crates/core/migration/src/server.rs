@@ -36,6 +36,8 @@ pub trait Server {
     fn note(&self) -> Result<Option<String>>;
     /// Keeps a line of text with the topic.
     fn set_note(&self, note: &str) -> Result<()>;
+    /// Replaces all the properties of an existing subscription.
+    fn set_properties(&self, subscription: &str, properties: &BTreeMap<String, String>) -> Result<()>;
     /// Deletes the subscription [`BOOKMARK`](crate::BOOKMARK), if it exists.
     fn delete_bookmark(&self) -> Result<()>;
 }
@@ -107,6 +109,8 @@ pub struct Stats {
     pub subscriptions: BTreeMap<String, Subscription>,
     /// How many transactions have sent to the topic, and have not ended.
     pub open_transactions: u64,
+    /// It differs from that of an earlier topic of this name. Pulsar does not say before 4.1.
+    pub life: Option<u64>,
 }
 
 /// A durable subscription.

@@ -3,8 +3,8 @@
 //! The stamp is a field of the metadata that clients pass over. It is no property, since an application that publishes a
 //! message again, as to a dead-letter topic, would take its properties along, and the result would pass for a copy.
 
-use message::Body;
-use message::fields::{Fields, Value, put_bytes, put_sized, split_sized};
+use message::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized};
+use message::{Body, COPIED_FROM_KAFKA};
 use prost::Message;
 
 use crate::entry::{Entry, Id};
@@ -32,6 +32,21 @@ pub struct Stamp {
     /// The first chunk of the oldest message that was still incomplete at the origin. Copying resumes from there.
     #[prost(message, optional, tag = "4")]
     pub resume: Option<Id>,
+    /// Whose IDs `origin` and `resume` are.
+    #[prost(message, required, tag = "6")]
+    pub source: Source,
+}
+
+/// The topic that a copy has come from. An ID of one says nothing about another, although both have the same name: the
+/// namespace may have been in a third cluster since, and a topic may have been deleted and made again.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Source {
+    /// The number of the [leg](crate::Leg).
+    #[prost(uint32, tag = "1")]
+    pub leg: u32,
+    /// [What its server said](crate::Stats::life) then.
+    #[prost(uint64, optional, tag = "2")]
+    pub life: Option<u64>,
 }
 
 impl Stamp {
@@ -72,6 +87,10 @@ pub fn copy_of(body: &Body, stamp: Option<Stamp>, schema_version: Option<u64>, u
             }
             start = end;
         }
+        // Its records keep their own times.
+        if body.metadata().is_ok_and(|metadata| metadata.series_bytes.is_some()) {
+            put_number(COPIED_FROM_KAFKA, 1, out);
+        }
         stamp.inspect(|stamp| put_bytes(STAMP, &stamp.encode_to_vec(), out));
     });
     bytes.extend_from_slice(payload);
@@ -101,5 +120,24 @@ impl Identity {
     /// Whether one of the two, which are on different servers, is a copy of the other.
     pub fn is_twin_of(&self, other: &Self) -> bool {
         self.digest == other.digest && (self.origin == Some(other.id) || other.origin == Some(self.id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use message::{Metadata, Series};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_of_kafkas_stays_one_through_every_copy_but_loses_its_series() {
+        let series = Series { producer: 7, ..Series::default() }.to_bytes();
+        let mut body =
+            Body::compose(&Metadata { series_bytes: Some(&series), ..Metadata::default() }, b"scan");
+        for _ in 0..2 {
+            body = copy_of(&body, None, None, None);
+            let metadata = body.metadata().unwrap();
+            assert!(metadata.is_kafkas() && metadata.series().is_none());
+        }
     }
 }

@@ -26,6 +26,9 @@ pub enum Bug {
     /// The way back of a migration does not check that the old source's last message is the one that was copied last.
     #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
     MigrationTrustsNote,
+    /// A migration takes the IDs in the stamps of an earlier leg for IDs of the present source.
+    #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
+    MigrationTrustsEarlierLegs,
     /// A migration counts chunks towards a backlog on Ledgerline, which is owed only each message's last.
     #[strum(props(caught_by = "every_planted_bug_of_a_migration_is_caught"))]
     MigrationCountsEarlyChunks,

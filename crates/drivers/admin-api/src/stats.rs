@@ -163,6 +163,8 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
         "bytesInCounter": report.totals.bytes_in,
         "msgOutCounter": report.totals.messages_out,
         "bytesOutCounter": report.totals.bytes_out,
+        // As text, so that the statistics of partitions do not add it up.
+        "topicLife": report.ordinal.map(|ordinal| ordinal.to_string()),
         "storageSize": stored_bytes(report),
         "backlogSize": backlog.unwrap_or(0),
         "publishers": publishers.collect::<Value>(),

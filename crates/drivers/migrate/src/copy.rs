@@ -17,12 +17,12 @@ pub fn run(job: &Job, follows: bool) -> Result<()> {
     loop {
         let began = Instant::now();
         let situation = job.situation()?;
-        if let Start::Resume(Leg::Tidying(_) | Leg::Finished(_)) = situation.start {
+        let (Start::Begin(leg) | Start::Resume(Leg::Copying(leg))) = situation.start else {
             bail!(
                 "{} has already moved to this target. To move it back, swap the two sides",
                 job.source.namespace
             );
-        }
+        };
         let inventory = job.inventory()?;
         let present = if situation.has_target { job.present()? } else { Inventory::default() };
         let fresh: BTreeSet<_> =
@@ -39,7 +39,7 @@ pub fn run(job: &Job, follows: bool) -> Result<()> {
         job.build(&outlines, &present)?;
         job.check_urls(inventory.singles.first())?;
         job.crew.each("Copying", &names(&inventory.singles), |name, report| {
-            migration::copy(&job.source.topic(name), &job.target.topic(name), Tuning::default(), report)
+            migration::copy(&job.source.topic(name), &job.target.topic(name), leg, Tuning::default(), report)
         })?;
         let seconds = began.elapsed().as_secs_f64();
         println!(

@@ -18,6 +18,17 @@ impl Findings {
         self.left.contains(name)
     }
 
+    /// Whether the operator does not want this topic. It is then noted as left behind.
+    pub fn leaves_topic(&self, topic: &str) -> bool {
+        // A topic may be called anything, such as `groups`, so its name alone could be left for something else.
+        let name = format!("topic:{topic}");
+        let is_left = self.is_left(&name);
+        if is_left {
+            self.cannot_carry(&name, format!("the topic {topic}"));
+        }
+        is_left
+    }
+
     pub fn cannot_carry(&self, name: &str, what: String) {
         self.found.lock().expect("a panic ends the process").entry(name.into()).or_default().insert(what);
     }
@@ -43,5 +54,21 @@ impl Findings {
             (name.clone(), format!("{}{more}", all.first().expect("a name is added with a finding")))
         };
         found.iter().filter(|(name, _)| self.is_left(name) == is_left).map(line).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_topic_is_left_only_as_a_topic() {
+        let findings = Findings::new(["groups".into(), "topic:tables".into()].into());
+        assert!(
+            !findings.leaves_topic("groups")
+                && findings.leaves_topic("tables")
+                && !findings.is_left("tables")
+        );
+        assert_eq!(findings.left_behind(), ["the topic tables"]);
     }
 }

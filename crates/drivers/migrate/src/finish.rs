@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
-use migration::{Leg, Moved, Snapshot, Start, Surplus, Tuning};
+use migration::{BOOKMARK, Error, Leg, Moved, Snapshot, Start, Surplus, Tuning};
 
 use crate::inventory::Inventory;
 use crate::job::{Job, Situation, names};
-use crate::outline::{note_group, note_table};
+use crate::outline::{Outline, note_group, note_table};
+use crate::policies::QUOTAS;
 use crate::transactions::check_none_is_open;
 
 /// How often topics are done again that have changed since they were done.
@@ -22,7 +23,7 @@ pub fn run(job: &Job, surplus: Surplus) -> Result<()> {
     match situation.start {
         Start::Begin(_) => bail!("nothing has been copied yet; run `ledgerline migrate copy` first"),
         Start::Resume(Leg::Copying(number)) => {
-            let moved = hand_over(job, &situation, surplus)?;
+            let moved = hand_over(job, &situation, number, surplus)?;
             let is_for_pulsar = !job.crew.insist(|| job.target.is_ledgerline())?;
             job.crew.insist(|| job.record(Leg::Tidying(number)))?;
             tell(job, &moved, is_for_pulsar);
@@ -70,18 +71,30 @@ fn check_for_stragglers(job: &Job) -> Result<()> {
     Ok(())
 }
 
-fn hand_over(job: &Job, situation: &Situation, surplus: Surplus) -> Result<BTreeMap<String, Moved>> {
+fn hand_over(
+    job: &Job,
+    situation: &Situation,
+    leg: u32,
+    surplus: Surplus,
+) -> Result<BTreeMap<String, Moved>> {
     let Job { source, target, crew, findings } = job;
     let inventory = job.inventory()?;
     job.check_findings()?;
-    refresh_topics(job, &inventory)?;
+    let outlines = refresh_topics(job, &inventory)?;
     job.check_urls(inventory.singles.first())?;
     crew.insist(|| check_none_is_open(source))?;
     let (all, mut moved) = (names(&inventory.singles), BTreeMap::new());
     let mut due = all.clone();
     for sweep in 1..=SWEEPS_MAX {
         let done = crew.each("Finishing", &due, |name, report| {
-            migration::finish(&source.topic(name), &target.topic(name), Tuning::default(), surplus, report)
+            migration::finish(
+                &source.topic(name),
+                &target.topic(name),
+                leg,
+                Tuning::default(),
+                surplus,
+                report,
+            )
         })?;
         moved.extend(due.into_iter().zip(done));
         // An application may have come back to a topic after that was done.
@@ -121,37 +134,55 @@ fn hand_over(job: &Job, situation: &Situation, surplus: Surplus) -> Result<BTree
         findings.cannot_carry("deletions", what);
     }
     job.check_findings()?;
+    if let Some(limit) = situation.policies.evicting_quota(findings) {
+        crew.each("Weighing", &all, |name, _| check_backlog(job, name, limit))?;
+    }
     crew.insist(|| {
         situation.policies.set_labels_and_grants(target, findings)?;
         job.enforce(&situation.policies)
     })?;
+    job.enforce_outlines(&outlines)?;
     Ok(moved)
 }
 
-/// Creates the topics and partitions that have come since the last copy, and brings the topics' own policies up to date.
-fn refresh_topics(job: &Job, inventory: &Inventory) -> Result<()> {
+/// A copy is larger than its original, so a backlog that fits the quota on the source may not on the target.
+fn check_backlog(job: &Job, name: &str, limit: u64) -> migration::Result<()> {
+    let stats = job.target.topic(name).get("stats?getPreciseBacklog=true&subscriptionBacklogSize=true")?;
+    let subscriptions = stats["subscriptions"].as_object().into_iter().flatten();
+    for (subscription, each) in subscriptions.filter(|(name, _)| *name != BOOKMARK) {
+        let size = each["backlogSize"].as_u64();
+        let size =
+            size.ok_or_else(|| Error::Refused("the target's statistics have no backlogSize".into()))?;
+        if size >= limit {
+            return Err(Error::Refused(format!(
+                "the subscription {subscription} has a backlog of {size} bytes on the target, where the quota of {limit} \
+                 would drop some of it. Raise the quota on the source, let the consumers catch up, or add --leave {QUOTAS}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Reads every topic's outline again, since nothing tells which have changed since the last copy, and builds it.
+fn refresh_topics(job: &Job, inventory: &Inventory) -> Result<BTreeMap<String, Outline>> {
     let present = job.present()?;
-    let on_source = job.crew.insist(|| inventory.with_policies(&job.source))?;
-    let on_target = job.crew.insist(|| present.with_policies(&job.target))?;
-    let is_due = |(name, singles): &(String, Vec<String>)| {
-        !present.has(name)
-            || singles.iter().any(|single| !present.singles.contains(single))
-            || [&on_source, &on_target]
-                .iter()
-                .any(|listed| listed.as_ref().is_none_or(|all| all.contains(name)))
-    };
-    let due = inventory.wholes().into_iter().filter(is_due).map(|(name, _)| name);
-    let outlines = job.outlines(&names(due), inventory, &present)?;
+    let outlines = job.outlines(&names(inventory.wholes().keys()), inventory, &present)?;
     job.note_deletions(inventory, &present)?;
     job.check_findings()?;
-    job.build(&outlines, &present)
+    job.build(&outlines, &present).map(|()| outlines)
 }
 
 fn tell(job: &Job, moved: &BTreeMap<String, Moved>, is_for_pulsar: bool) {
     let (subscriptions, owed) =
         moved.values().fold((0, 0), |sums, each| (sums.0 + each.subscriptions, sums.1 + each.owed));
+    let owed = match moved.values().map(|each| each.forgone).sum() {
+        0_usize => format!("the same {owed} entries"),
+        forgone => format!(
+            "{owed} entries on the source. The target will not send {forgone} of them, or only in part"
+        ),
+    };
     println!(
-        "Copied the last {}. On both sides, {} topics and partitions have {subscriptions} subscriptions, which are owed the same {owed} entries.",
+        "Copied the last {}. On both sides, {} topics and partitions have {subscriptions} subscriptions, which are owed {owed}.",
         job.crew.totals(),
         moved.len()
     );

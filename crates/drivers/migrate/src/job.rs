@@ -57,10 +57,7 @@ impl Job {
         for feed in &inventory.feeds {
             self.findings.cannot_carry(feed, format!("the feed {feed}, with its subscriptions"));
         }
-        for name in inventory.wholes().keys().filter(|name| self.findings.is_left(name)) {
-            self.findings.cannot_carry(name, format!("the topic {name}"));
-        }
-        inventory.leave(|name| self.findings.is_left(name));
+        inventory.leave(|name| self.findings.leaves_topic(name));
         Ok(inventory)
     }
 
@@ -121,6 +118,7 @@ impl Job {
         Ok(())
     }
 
+    /// Gives the target these topics, without any policy of their own that could drop or refuse a copy.
     pub fn build(&self, outlines: &BTreeMap<String, Outline>, present: &Inventory) -> Result<()> {
         if outlines.is_empty() {
             return Ok(());
@@ -133,12 +131,18 @@ impl Job {
         self.crew.each("Creating", &names(outlines.keys()), |name, _| build(name)).map(drop)
     }
 
+    /// Puts the own policies of topics that have been built into force.
+    pub fn enforce_outlines(&self, outlines: &BTreeMap<String, Outline>) -> Result<()> {
+        let enforce = |name: &str| outlines[name].enforce(&self.target, name);
+        self.crew.each("Setting policies", &names(outlines.keys()), |name, _| enforce(name)).map(drop)
+    }
+
     /// Notes the topics that only the target has. Their subscriptions would be sent what has long been consumed on the source.
     pub fn note_deletions(&self, inventory: &Inventory, present: &Inventory) -> Result<()> {
         let inspect = |name: &str| {
             let (topic, whole) = (self.target.topic(name), present.whole(name));
             let is_ours =
-                !self.findings.is_left(whole) || topic.stats()?.subscriptions.contains_key(BOOKMARK);
+                !self.findings.leaves_topic(whole) || topic.stats()?.subscriptions.contains_key(BOOKMARK);
             if is_ours && topic.attach(Cursor::End)?.ends()?.last.is_some() {
                 let what = format!(
                     "that the topic {whole} is deleted or left on the source. The target still has its old messages, so delete it there"

@@ -76,7 +76,7 @@ pub struct Args {
     /// A file with an administrator's token for the target.
     #[arg(long, value_name = "FILE", help_heading = "The target")]
     to_login_file: Option<PathBuf>,
-    /// Go without this topic or policy, by the name that the plan gives. Repeat it for each.
+    /// Go without something, by the name that the plan gives, or without a topic, as topic:NAME. Repeat it for each.
     #[arg(long, value_name = "NAME")]
     leave: Vec<String>,
     /// How many topics to work on at once. Each can take three connections and 12 MB.

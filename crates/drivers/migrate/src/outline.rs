@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::findings::Findings;
 use crate::inventory::Inventory;
 use crate::policies::{is_unset, with_advice};
-use crate::remote::{Cluster, GROUP_PREFIX, is_compacted, strings_of};
+use crate::remote::{Cluster, GROUP_PREFIX, escaped, is_compacted, strings_of};
 
 /// By the last part of their routes.
 const CARRIED: &[&str] = &[
@@ -130,8 +130,7 @@ impl Outline {
             }
             is_carried
         });
-        let mut properties = strings_of(&topic.get("properties")?);
-        properties.retain(|key, _| !key.starts_with(Leg::PROPERTY));
+        let properties = own_properties(&topic.get("properties")?);
         Ok(Self { partitions: partitions_of(source, name, inventory)?, properties, policies })
     }
 
@@ -149,7 +148,7 @@ impl Outline {
         Ok(Some(found))
     }
 
-    /// Creates or grows the topic on the target, and sets the rest. `may_have_policies` is about the target.
+    /// Creates or grows the topic on the target, with its properties and no policies. `may_have_policies` is about the target.
     pub fn build(
         &self,
         target: &Cluster,
@@ -171,25 +170,31 @@ impl Outline {
         if (0..self.partitions).any(|index| !present.singles.contains(&format!("{name}-partition-{index}"))) {
             admin.post(&format!("{path}/createMissedPartitions"), &Value::Null)?.success()?;
         }
+        if present.has(name) {
+            let (topic, found) = (target.topic(name), policies_of(target, name, may_have_policies)?);
+            lift(target, name, found.into_keys().filter(|it| CARRIED.contains(it) && !findings.is_left(it)))?;
+            let found = own_properties(&topic.get("properties")?);
+            for key in found.keys().filter(|key| !self.properties.contains_key(*key)) {
+                admin.delete(&format!("{path}/properties?key={}", escaped(key)))?.success()?;
+            }
+            if found == self.properties {
+                return Ok(());
+            }
+        } else {
+            // It is better to hear now than in the pause that the target refuses one.
+            self.enforce(target, name)?;
+            lift(target, name, self.policies.keys().copied())?;
+        }
         if !self.properties.is_empty() {
             admin.put(&format!("{path}/properties"), &json!(self.properties))?.success()?;
         }
-        let found =
-            if present.has(name) { policies_of(target, name, may_have_policies)? } else { BTreeMap::new() };
-        // One that has been lifted on the source could drop messages here.
-        let is_lifted = |policy: &&&str| {
-            CARRIED.contains(policy) && !self.policies.contains_key(**policy) && !findings.is_left(policy)
-        };
-        for &policy in found.keys().filter(is_lifted) {
-            let answer = match policy {
-                "schemaValidationEnforced" => admin.post(&format!("{path}/{policy}"), &json!(false)),
-                _ => admin.delete(&format!("{path}/{policy}")),
-            };
-            answer?.success().map_err(|error| with_advice(error, policy))?;
-        }
-        for (&policy, value) in
-            self.policies.iter().filter(|(policy, value)| found.get(*policy) != Some(value))
-        {
+        Ok(())
+    }
+
+    /// Puts its policies into force on the target, where it has been built.
+    pub fn enforce(&self, target: &Cluster, name: &str) -> Result<()> {
+        let (admin, path) = (&target.admin, target.topic(name).path);
+        for (&policy, value) in &self.policies {
             let answer = match policy {
                 "messageTTL" => admin.post(&format!("{path}/{policy}?{policy}={value}"), &Value::Null),
                 _ => admin.post(&format!("{path}/{policy}"), value),
@@ -198,4 +203,21 @@ impl Outline {
         }
         Ok(())
     }
+}
+
+fn lift<'a>(target: &Cluster, name: &str, policies: impl Iterator<Item = &'a str>) -> Result<()> {
+    let (admin, path) = (&target.admin, target.topic(name).path);
+    for policy in policies {
+        let answer = match policy {
+            "schemaValidationEnforced" => admin.post(&format!("{path}/{policy}"), &json!(false)),
+            _ => admin.delete(&format!("{path}/{policy}")),
+        };
+        answer?.success().map_err(|error| with_advice(error, policy))?;
+    }
+    Ok(())
+}
+
+/// A topic's properties, without the notes of migrations.
+fn own_properties(all: &Value) -> BTreeMap<String, String> {
+    strings_of(all).into_iter().filter(|(key, _)| !key.starts_with(Leg::PROPERTY)).collect()
 }

@@ -37,16 +37,13 @@ use Form::*;
 
 const RETENTION: &str = "retention_policies";
 const TIME_TO_LIVE: &str = "message_ttl_in_seconds";
+pub const QUOTAS: &str = "backlog_quota_map";
 const STRATEGY: &str = "schema_compatibility_strategy";
 
 const CARRIED: &[Policy] = &[
     Policy(RETENTION, "retention", Plain),
     Policy(TIME_TO_LIVE, "messageTTL", Plain),
-    Policy(
-        "backlog_quota_map",
-        "backlogQuota?backlogQuotaType=destination_storage",
-        Quota("destination_storage"),
-    ),
+    Policy(QUOTAS, "backlogQuota?backlogQuotaType=destination_storage", Quota("destination_storage")),
     Policy("deduplicationEnabled", "deduplication", Plain),
     Policy("autoTopicCreationOverride", "autoTopicCreation", Plain),
     Policy(STRATEGY, "schemaCompatibilityStrategy", Strategy),
@@ -150,6 +147,13 @@ impl Policies {
         self.0[TIME_TO_LIVE].as_u64().is_some_and(|seconds| seconds > 0)
     }
 
+    /// The size of a backlog beyond which the target would drop unacked messages.
+    pub fn evicting_quota(&self, findings: &Findings) -> Option<u64> {
+        let quota = &self.0[QUOTAS]["destination_storage"];
+        let evicts = quota["policy"] == "consumer_backlog_eviction" && !findings.is_left(QUOTAS);
+        quota["limitSize"].as_u64().filter(|_| evicts)
+    }
+
     /// Each policy that is set and will be carried, with its value.
     pub fn carried<'a>(&'a self, findings: &'a Findings) -> impl Iterator<Item = (&'static str, Value)> + 'a {
         let set = CARRIED.iter().map(|policy| (policy.0, policy.value_in(&self.0)));
@@ -178,7 +182,7 @@ impl Policies {
                 findings.cannot_carry(field, format!("the namespace's policy {field}, which is {value}"));
             }
         }
-        if let Some(quota) = self.0["backlog_quota_map"].get("message_age") {
+        if let Some(quota) = self.0[QUOTAS].get("message_age") {
             findings.cannot_carry(
                 "message_age",
                 format!("the namespace's backlog quota by age, which is {quota}"),

@@ -36,10 +36,6 @@ impl Record<'_> {
     pub fn time(&self) -> i64 {
         self.part.time(self.metadata).map_or(-1, |time| time.try_into().unwrap_or(i64::MAX))
     }
-
-    fn is_kafkas(&self) -> bool {
-        self.metadata.series_bytes.is_some()
-    }
 }
 
 /// What one partition has in the answer to a fetch.
@@ -129,7 +125,7 @@ impl Outgoing {
             Some(exact) => _ = varint::visit_headers(exact, &mut put),
             None => record.properties.iter().for_each(|[name, value]| put(name, Some(value))),
         }
-        if let Some(time @ 1..) = record.part.event_time.filter(|_| !record.is_kafkas()) {
+        if let Some(time @ 1..) = record.part.event_time.filter(|_| !record.metadata.is_kafkas()) {
             put(EVENT_TIME_HEADER, Some(time.to_string().as_bytes()));
         }
         if record.is_unreadable {

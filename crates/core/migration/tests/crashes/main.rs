@@ -32,10 +32,10 @@ enum Step {
 /// One run of the command, as the driver makes it.
 fn run(world: &mut World, step: Step, fuse: Option<u32>) -> migration::Result<()> {
     (world.fuse, world.calls) = (fuse, 0);
-    let shared = RefCell::new(world.clone());
+    let (shared, leg) = (RefCell::new(world.clone()), world.leg);
     let (source, target) = (Side(&shared, world.source), Side(&shared, 1 - world.source));
     let finish = || {
-        let moved = migration::finish(&source, &target, TUNING, Surplus::Refuse, &mut |_| {})?;
+        let moved = migration::finish(&source, &target, leg, TUNING, Surplus::Refuse, &mut |_| {})?;
         shared.borrow_mut().expiry = 0.0;
         if moved.snapshot == Snapshot::of(&source)? {
             Ok(())
@@ -44,7 +44,7 @@ fn run(world: &mut World, step: Step, fuse: Option<u32>) -> migration::Result<()
         }
     };
     let outcome = match step {
-        Step::Copy => migration::copy(&source, &target, TUNING, &mut |_| {}),
+        Step::Copy => migration::copy(&source, &target, leg, TUNING, &mut |_| {}),
         Step::Finish => finish(),
         Step::Tidy => migration::tidy(&target),
     };
@@ -107,7 +107,17 @@ fn world_of(seed: u64) -> World {
         || Topic::new([Kind::Pulsar, Kind::Ledgerline][random.random_range(0..2)], random.random_range(0..3));
     let mut topics = [topic(), topic()];
     topics[0].subscribe("first", false);
-    World { topics, source: 0, random, fuse: None, calls: 0, expiry: 0.0, refusal: 0.0, has_hole: false }
+    World {
+        topics,
+        source: 0,
+        leg: 1,
+        random,
+        fuse: None,
+        calls: 0,
+        expiry: 0.0,
+        refusal: 0.0,
+        has_hole: false,
+    }
 }
 
 fn traffic(world: &mut World, numbers: &mut u64) {
@@ -151,7 +161,29 @@ fn journey(seed: u64) -> Verdict {
         let kills = fuses(world);
         complete(world, Step::Tidy, &kills, false)?;
         has_straggler = check_stragglers(world, numbers)?;
-        world.source = target;
+        (world.source, world.leg) = (target, world.leg + 1);
+    }
+    Ok(())
+}
+
+/// The same number of legs, but the first source is deleted before the way back. Its server may not tell its topics apart.
+fn journey_with_a_deletion(seed: u64) -> Verdict {
+    let (world, numbers) = (&mut world_of(seed), &mut 0);
+    world.topics[0].life.take_if(|_| seed.is_multiple_of(2));
+    publish(world, 0, 12, numbers);
+    for leg in 1..=3 {
+        traffic(world, numbers);
+        for step in [Step::Copy, Step::Finish, Step::Tidy] {
+            complete(world, step, &[], false)?;
+        }
+        compare(world)?;
+        if check_stragglers(world, numbers)? {
+            break;
+        }
+        if leg == 1 {
+            world.topics[0] = world.topics[0].successor(world.random.random());
+        }
+        (world.source, world.leg) = (1 - world.source, leg + 1);
     }
     Ok(())
 }
@@ -194,6 +226,28 @@ fn nothing_is_missed_or_repeated_there_and_back_through_random_faults() {
 }
 
 #[test]
+fn a_namespace_that_was_deleted_and_filled_again_moves_on_whole() {
+    for seed in seeds() {
+        journey_with_a_deletion(seed).unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}"));
+    }
+}
+
+#[test]
+fn a_topic_that_is_made_again_after_a_copy_is_refused() {
+    for count in [0, 5] {
+        let (world, numbers) = (&mut world_of(0), &mut 0);
+        publish(world, 0, 12, numbers);
+        complete(world, Step::Copy, &[], false).unwrap();
+        let schemas = std::mem::take(&mut world.topics[0].schemas);
+        world.topics[0] = world.topics[0].successor(false);
+        world.topics[0].schemas = schemas;
+        publish(world, 0, count, numbers);
+        let refusal = run(world, Step::Finish, None).unwrap_err().to_string();
+        assert!(refusal.contains("with the whole topic"), "{refusal}");
+    }
+}
+
+#[test]
 fn each_step_can_be_killed_at_every_call() {
     let mut kills = 0;
     for seed in 0..seeds().end / 100 {
@@ -218,7 +272,7 @@ fn each_step_can_be_killed_at_every_call() {
                     kills += 1;
                 }
             }
-            world.source = 1 - world.source;
+            (world.source, world.leg) = (1 - world.source, world.leg + 1);
         }
     }
     assert!(kills > 3000, "only {kills} kills");
@@ -240,7 +294,9 @@ fn acks_that_the_source_has_forgotten_are_kept_only_on_request() {
         assert_eq!(complete(world, Step::Finish, &[], true), Ok(!has_forgotten), "seed {seed}");
         refusals += u32::from(has_forgotten);
         let shared = RefCell::new(world.clone());
-        migration::finish(&Side(&shared, 0), &Side(&shared, 1), TUNING, Surplus::Keep, &mut |_| {}).unwrap();
+        let moved =
+            migration::finish(&Side(&shared, 0), &Side(&shared, 1), 1, TUNING, Surplus::Keep, &mut |_| {});
+        assert_eq!(moved.unwrap().forgone > 0, has_forgotten, "seed {seed}");
         assert_eq!(shared.borrow().topics[1].owed("first"), owed, "seed {seed}");
     }
     assert!(refusals > 100);
@@ -261,11 +317,13 @@ fn every_planted_bug_of_a_migration_is_caught() {
         Bug::MigrationSendsFirstCopyWithOthers,
         Bug::MigrationSkipsHeadlessChunks,
         Bug::MigrationTrustsAckReceipts,
+        Bug::MigrationTrustsEarlierLegs,
         Bug::MigrationTrustsLastCopy,
         Bug::MigrationTrustsNote,
     ] {
         probe::plant(Some(bug));
-        let caught = seeds().find_map(|seed| Some((seed, journey(seed).err()?)));
+        let caught = seeds()
+            .find_map(|seed| Some((seed, journey(seed).and_then(|()| journey_with_a_deletion(seed)).err()?)));
         println!("{bug}: {caught:?}");
         assert!(caught.is_some(), "{bug} is not caught");
     }

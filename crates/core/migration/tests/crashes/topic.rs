@@ -36,6 +36,7 @@ pub struct Topic {
     pub note: Option<String>,
     /// The numbers of the messages of which retention has taken an entry.
     pub dropped: BTreeSet<u64>,
+    pub life: Option<u64>,
     next: Id,
 }
 
@@ -55,8 +56,15 @@ impl Topic {
             first_version,
             note,
             dropped,
+            life: Some(0),
             next: Id { ledger: 3, entry: 0 },
         }
+    }
+
+    /// The topic that is made after this one's deletion. Its IDs are higher, or those of a new cluster.
+    pub fn successor(&self, is_new_cluster: bool) -> Self {
+        let new = Self { life: self.life.map(|life| life + 1), ..Self::new(self.kind, self.first_version) };
+        if is_new_cluster { new } else { Self { next: Id { ledger: self.next.ledger + 2, entry: 0 }, ..new } }
     }
 
     pub fn append(&mut self, body: Body, is_hidden: bool) -> Id {

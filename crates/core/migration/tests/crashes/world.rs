@@ -1,7 +1,7 @@
 //! Two topics behind the trait [`Server`], with the faults that can come between any two calls.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use message::Body;
 use migration::{
@@ -18,6 +18,7 @@ use crate::topic::Topic;
 pub struct World {
     pub topics: [Topic; 2],
     pub source: usize,
+    pub leg: u32,
     pub random: Random,
     /// The process is killed at the call that finds this at zero. Every later call fails.
     pub fuse: Option<u32>,
@@ -84,7 +85,7 @@ impl<'a> Server for Side<'a> {
         let each = topic.subscriptions.iter().map(|(name, cursor)| {
             (name.clone(), Subscription { backlog: cursor.unacked.len() as u64, ..Subscription::default() })
         });
-        Ok(Stats { subscriptions: each.collect(), ..Stats::default() })
+        Ok(Stats { subscriptions: each.collect(), life: topic.life, ..Stats::default() })
     }
 
     fn attach(&self, cursor: Cursor) -> Result<Attached<'a>> {
@@ -161,6 +162,10 @@ impl<'a> Server for Side<'a> {
     fn set_note(&self, note: &str) -> Result<()> {
         self.changed()?.note = Some(note.into());
         Ok(())
+    }
+
+    fn set_properties(&self, _: &str, _: &BTreeMap<String, String>) -> Result<()> {
+        unreachable!("no subscription here has properties")
     }
 
     fn delete_bookmark(&self) -> Result<()> {

@@ -363,6 +363,9 @@ pub struct TopicReport {
     /// The last entry that is not aborted, if that waits for an open transaction.
     #[serde(default)]
     pub last_waiting: Option<MessageId>,
+    /// Its number among all the topics that its shard has had, which tells it from an earlier one of its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordinal: Option<u64>,
 }
 
 /// How far a topic is compacted.

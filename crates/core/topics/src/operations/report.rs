@@ -41,6 +41,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     let attached = topic.producers.names.attached().take(if omits_producers { 1 } else { usize::MAX });
     let last = topic.entries.chain.known_id_before(topic.whole_end()).filter(|&id| id != MessageId::EARLIEST);
     TopicReport {
+        ordinal: Some(topic.ordinal),
         totals: topic.meter.totals,
         rates: topic.meter.rates,
         ledgers: topic.entries.chain.report(),

@@ -202,7 +202,7 @@ impl Consumer<'_> {
         }
         // No message of an entry is later than the entry, but Kafka's can be earlier.
         let times = self.args.span.times();
-        let is_too_late = metadata.series_bytes.is_none() && metadata.publish_time >= times.end;
+        let is_too_late = !metadata.is_kafkas() && metadata.publish_time >= times.end;
         if !is_wanted || metadata.publish_time < times.start || is_too_late {
             return Ok(());
         }

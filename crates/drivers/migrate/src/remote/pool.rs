@@ -62,8 +62,12 @@ impl Pool {
         Ok(Lent { pool: self, link: Some(link) })
     }
 
-    /// A link to a host of the service URL.
+    /// A link to a host of the service URL. It fails only if each has been tried.
     pub fn any(&self) -> Result<Lent<'_>> {
+        (1..self.access.hosts.len()).fold(self.current(), |found, _| found.or_else(|_| self.current()))
+    }
+
+    fn current(&self) -> Result<Lent<'_>> {
         let (hosts, current) = (&self.access.hosts, self.current.load(Relaxed));
         let route = Route { address: hosts[current % hosts.len()].clone(), behind: None };
         self.lend(&route)

@@ -215,6 +215,10 @@ impl<'a> Server for Topic<'a> {
             producers: producers.collect(),
             subscriptions,
             open_transactions: stats["ongoingTxnCount"].as_u64().unwrap_or(0),
+            life: match self.kind()? {
+                Kind::Ledgerline => stats["topicLife"].as_str().and_then(|life| life.parse().ok()),
+                Kind::Pulsar => stats["topicCreationTimeStamp"].as_u64().filter(|&time| time > 0),
+            },
         })
     }
 
@@ -305,6 +309,11 @@ impl<'a> Server for Topic<'a> {
             .put(&format!("{}/properties", self.path), &json!({ self.note_key(): note }))?
             .unless(&[412])
             .map(drop)
+    }
+
+    fn set_properties(&self, subscription: &str, properties: &BTreeMap<String, String>) -> Result<()> {
+        let path = format!("{}/subscription/{}/properties", self.path, escaped(subscription));
+        self.cluster.admin.put(&path, &json!(properties))?.success().map(drop)
     }
 
     fn delete_bookmark(&self) -> Result<()> {
