@@ -171,9 +171,14 @@ impl GenerationId {
     /// This number, or a higher one if the cluster's `first_free` has passed it. That goes for a shard that has made
     /// skips of its own too.
     pub fn kept_up_with(self, first_free: Self) -> Self {
-        let own_skips = (self.0.saturating_sub(first_free.0) + Self::SKIPPED / 2) / Self::SKIPPED;
+        let own_skips = self.skips_beyond(first_free);
         let floor = if self.skips() == 0 { first_free } else { Self::new(own_skips, first_free.0) };
         self.max(floor).usable()
+    }
+
+    /// By about how many skips this number is ahead of the cluster's `first_free`.
+    pub fn skips_beyond(self, first_free: Self) -> u64 {
+        (self.0.saturating_sub(first_free.0) + Self::SKIPPED / 2) / Self::SKIPPED
     }
 
     /// What is left of the number without its skips.
@@ -210,6 +215,8 @@ impl Incarnation {
 impl LedgerId {
     /// The ledger that holds a shard's topic names, cursors and deduplication state.
     pub const STATE: Self = Self(0);
+    /// The lowest that a topic can have.
+    pub const FIRST_TOPIC: Self = Self(1);
     /// The ledger in which a generation [describes its shard](crate::contents).
     pub const CONTENTS: Self = Self(u32::MAX);
 

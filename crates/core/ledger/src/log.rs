@@ -9,6 +9,7 @@ pub use crate::id::Ticket;
 use crate::archive::Order;
 use crate::meta::Cause;
 use crate::protocol::{Class, MoreEntries, ReadId, Span};
+use crate::roll_call::{Era, RollCall};
 use crate::{ClosedGeneration, Entry, Epoch, GenerationId, LedgerId, Payload, Position, RollCallId};
 
 /// What the topics ask of storage. Every call returns at once, and the results come later as [`LogEvent`]s.
@@ -60,6 +61,11 @@ pub trait Log {
     /// The roll call under which this owner has taken the shard over.
     fn roll_call(&self) -> RollCallId {
         RollCallId::NONE
+    }
+
+    /// The era of the generation that is being written.
+    fn era(&self) -> Era {
+        RollCall::default().era_of(self.open_generation())
     }
 
     /// Whether this owner's takeover has given up the end of the shard's history, with an operator's consent.

@@ -34,6 +34,21 @@ pub struct RollCall {
     pub absent_max: u32,
     /// No generation is opened with a lower number. It leaps whenever a roll call may have missed a restore.
     pub first_free_number: GenerationId,
+    /// So many of that number's [leaps](GenerationId::leaps) are known to have followed no loss. It is zero at level 1.
+    pub idle_leaps: u16,
+    /// How often a storage node has come to a roll call on a copy of its files. It is zero at level 1.
+    pub copies_seen: u16,
+}
+
+/// Two owners of a shard are in the same era only if nothing that it confirmed can have been lost between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// The skips that the shard has made by itself, at accepted losses.
+    pub own_skips: u16,
+    /// The leaps of the whole cluster's numbers that may have followed a loss.
+    pub leaps: u16,
+    /// See [`RollCall::copies_seen`].
+    pub copies_seen: u16,
 }
 
 /// What a storage node keeps on its disk for roll calls, beside its watermarks.
@@ -92,6 +107,21 @@ pub enum Edit {
 }
 
 impl RollCall {
+    /// That of a shard which has opened this generation.
+    pub fn era_of(&self, open: GenerationId) -> Era {
+        Era {
+            own_skips: open.skips_beyond(self.first_free_number) as u16,
+            leaps: (self.first_free_number.leaps() as u16).wrapping_sub(self.idle_leaps),
+            copies_seen: self.copies_seen,
+        }
+    }
+
+    /// Notes that nothing has been lost since the first free number was `earlier`.
+    pub fn excuse_leaps_since(&mut self, earlier: GenerationId) {
+        let leaps = self.first_free_number.leaps().saturating_sub(earlier.leaps());
+        self.idle_leaps = self.idle_leaps.wrapping_add(leaps as u16);
+    }
+
     /// The awaited nodes that have not signed. `record` finds a node's record.
     pub fn absent<'a>(&self, record: impl Fn(&str) -> Option<&'a StorageRecord>) -> Vec<NodeName> {
         let has_signed = |name: &str| record(name).is_some_and(|node| node.standing.signed == self.id);
@@ -146,7 +176,7 @@ impl Roll {
         let kept = self.joined().filter(|(_, node, _)| node.state != StorageState::Lost);
         awaited.extend(kept.map(|(name, ..)| name.clone()));
         let id = self.call.id.max(after).next(random);
-        RollCall { id, is_over: false, awaited, absent_max, first_free_number: self.call.first_free_number }
+        RollCall { id, is_over: false, awaited, absent_max, ..self.call }
     }
 
     /// The awaited nodes that have not signed.

@@ -237,3 +237,20 @@ fn the_last_member_saves_nothing_alone() {
     assert_eq!(reached(&[replaced]), Revision::ABSENT);
     assert_needs(Bug::LastKeeperSavesAlone, || reached(std::slice::from_ref(&forgotten)) == Revision::ABSENT);
 }
+
+#[test]
+fn a_rebuild_begins_an_era_only_if_something_may_be_lost() {
+    let keeps_era = |change: fn(&mut Overview)| {
+        let nodes = Nodes::new();
+        nodes.lost_store.apply(Txn::of([Op::put(key::LEVEL.into(), &ledger::Level::TWO)]));
+        at_once(metadata_core::place::note(&nodes.lost_store, DiskId(1), 5));
+        let mut overviews: Vec<_> = (0..3).map(|node| nodes.overview(node)).collect();
+        overviews[1..].iter_mut().for_each(change);
+        let call = without_waiting(rebuild::plan(&nodes, overviews, &[], 7)).unwrap().roll_call;
+        call.era_of(call.first_free_number) == Default::default()
+    };
+    assert!(keeps_era(|_| {}));
+    assert!(!keeps_era(|node| node.place = Some(6)));
+    assert!(!keeps_era(|node| node.notes = Notes::default()));
+    assert!(!keeps_era(|node| node.watermarks[0].generation = NEWEST.after_loss()));
+}

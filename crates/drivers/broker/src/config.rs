@@ -58,9 +58,9 @@ pub struct Config {
     pub mqtt_origins: Vec<String>,
     /// Whether every new topic numbers its messages for Kafka's clients from the start. Otherwise a topic does so from its first
     /// such client on, and the offsets of its earlier messages are far apart. Those clients are served either way, at `listen`.
-    // It makes lags exact from the first message. It is off by default because every entry is then copied once more, and
-    // grows by 11 bytes. Turn it on where Kafka's clients will read what others write (`journal/kafka-offsets.md`).
-    #[serde(default)]
+    /// Turning it off saves 11 bytes and one copy of every entry.
+    // `journal/kafka-offsets.md` has what it costs.
+    #[serde_inline_default(true)]
     kafka: bool,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,

@@ -126,7 +126,6 @@ impl Args {
                 allowed_hosts = allowed_hosts
                 insecure = insecure
                 threads = 1
-                kafka = true
                 cluster_name = "standalone"
             },
         )?;

@@ -21,6 +21,7 @@ use crate::cut::{Cut, Enclosure};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
+use crate::roll_call::{Era, RollCall};
 use crate::{
     ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
     ShardRecord, Time, Versioned, WallTime, volume,
@@ -43,6 +44,8 @@ pub struct ShardLog {
     uncut_from: GenerationId,
     /// See [`Log::roll_call`].
     roll_call: RollCallId,
+    /// The store's record of the roll call, as it was at the takeover.
+    taken_under: RollCall,
     /// See [`Log::follows_loss`].
     pub(super) follows_loss: bool,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
@@ -84,6 +87,7 @@ impl ShardLog {
             archiver,
             is_uploading: false,
             roll_call,
+            taken_under: env.roll_call.clone(),
             follows_loss: false,
             impasse: None,
             resumes_at: None,
@@ -581,6 +585,10 @@ impl Log for ShardLog {
 
     fn roll_call(&self) -> RollCallId {
         self.roll_call
+    }
+
+    fn era(&self) -> Era {
+        self.taken_under.era_of(self.open_generation())
     }
 
     fn follows_loss(&self) -> bool {

@@ -2,19 +2,33 @@
 
 use ledger::catalogue_copy::Catalogue;
 use ledger::rebuild::Overview;
-use ledger::{DiskId, WallTime};
+use ledger::roll_call::RollCall;
+use ledger::{DiskId, Level, Versioned, WallTime};
 
 use crate::kv::{Op, Store, Txn};
-use crate::{Error, copy, key, roll_call};
+use crate::{Error, copy, in_force, key, roll_call};
 
 /// A node says this at each start, before it signs a roll call. It is a birth in nanoseconds since 1970, or else an inode.
 pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Error> {
-    let is_copy = store.get::<u64>(key_of(disk)).await?.is_some_and(|before| before.value != place);
-    let mut ops = vec![Op::put(key_of(disk), &place)];
-    if is_copy && !roll_call::present(store).await?.is_over {
-        ops.push(Op::put(key::PUT_BACK.into(), &place));
+    loop {
+        let is_copy = store.get::<u64>(key_of(disk)).await?.is_some_and(|before| before.value != place);
+        let mut txn = Txn::of([Op::put(key_of(disk), &place)]);
+        if is_copy && !roll_call::present(store).await?.is_over {
+            txn.then.push(Op::put(key::PUT_BACK.into(), &place));
+            // Any node's disk may be as old as this one, and then no roll call would notice.
+            if in_force::level(store).await? > Level::ONE
+                && let Some(Versioned { value: call, revision }) =
+                    store.get::<RollCall>(key::ROLL_CALL.into()).await?
+            {
+                let call = RollCall { copies_seen: call.copies_seen.wrapping_add(1), ..call };
+                txn.then.push(Op::put(key::ROLL_CALL.into(), &call));
+                txn = txn.guarded(key::ROLL_CALL.into(), revision);
+            }
+        }
+        if store.transact(txn).await?.guards_held {
+            return Ok(());
+        }
     }
-    store.transact(Txn::of(ops)).await.map(drop)
 }
 
 /// Whether the cluster may have been put back from a backup, and so have forgotten that it has ended.
@@ -61,6 +75,25 @@ mod tests {
 
     use super::*;
     use crate::{MemoryStore, at_once};
+
+    #[test]
+    fn a_copy_at_a_cold_start_begins_an_era_and_the_start_itself_does_not() {
+        let store = MemoryStore::new(ClusterSettings {
+            id: ClusterId(1),
+            shards: 1,
+            replication: Default::default(),
+        });
+        store.apply(Txn::of([Op::put(key::LEVEL.into(), &Level::TWO)]));
+        let mut year = 56;
+        let eras = [5, 5, 5, 5, 5, 6].map(|place| {
+            year += 1;
+            at_once(roll_call::begin(&store, 1, 0, false, WallTime(year * 31_557_600_000)));
+            at_once(note(&store, DiskId(1), place));
+            let call = at_once(roll_call::present(&store));
+            call.era_of(call.first_free_number) == Default::default()
+        });
+        assert_eq!(eras, [true, true, true, true, true, false]);
+    }
 
     #[test]
     fn a_directory_that_is_younger_than_a_point_without_places_is_a_copy() {

@@ -11,14 +11,15 @@ use ledger::catalogue_copy::Version;
 use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
 use ledger::{
-    ClusterSettings, GenerationId, Key, NodeName, Pledge, Revision, RollCallId, StorageRecord, WallTime,
+    ClusterSettings, GenerationId, Key, Level, NodeName, Pledge, Revision, RollCallId, StorageRecord,
+    WallTime,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::origin::{self, Origin};
 use crate::starts::{self, Starts};
-use crate::{Error, editions, key, lineage};
+use crate::{Error, editions, in_force, key, lineage};
 
 /// Why neither a loss can be accepted any more, nor a roll call ended without its nodes.
 pub const NO_ROOM_TO_SKIP: &str = "message IDs have no room for another skip; bring back what is missing";
@@ -94,7 +95,12 @@ pub async fn begin(
         let is_new = reading.roll.nodes.is_empty() && !reading.revisions.contains_key(key::STARTS);
         let leap = reading.starts.leap(now, random);
         if !is_new && call.first_free_number.may_skip() {
-            call.first_free_number = GenerationId(call.first_free_number.0 + leap).usable();
+            let earlier = call.first_free_number;
+            call.first_free_number = GenerationId(earlier.0 + leap).usable();
+            if call.first_free_number.leaps() > earlier.leaps() && in_force::level(store).await? > Level::ONE
+            {
+                call.excuse_leaps_since(earlier);
+            }
         }
         let term = Term { vouched: reading.term, ..Term::default() };
         let ops = reading.beginning(&call).into_iter().chain([Op::put(key::TERM.into(), &term)]);

@@ -12,7 +12,8 @@ use super::rig::*;
 
 const READER: Address = Address { client: B, attachment: Attachment::Consumer(0) };
 const SPACED: u64 = 1 << 20;
-const ERA: u64 = 1 << 52;
+/// The most indices that a topic gives out in a second.
+const PACE: u64 = 1 << 23;
 
 fn at_level_2(mut rig: Rig) -> Rig {
     rig.shared.level = Level::TWO;
@@ -197,7 +198,34 @@ fn no_index_is_used_again_after_an_accepted_loss() {
         batches(&mut rig, 1, 2);
         read(&mut rig, Target::Index(4)).0
     });
-    assert_eq!(next, [vec![(2, Some(ERA))], vec![]]);
+    assert_eq!(next, [vec![(2, Some(2 + 10 * PACE))], vec![]]);
+}
+
+#[test]
+fn a_leap_passes_what_the_lost_time_can_have_given_out_and_is_made_once() {
+    let mut rig = counting();
+    rig.now.wall = ledger::WallTime(1_800_000_000_000);
+    batches(&mut rig, 1, 2);
+    rig.wait(100);
+    let mut end = 2;
+    for (seconds, is_written_to) in [(60, false), (3600, true), (5, true)] {
+        rig.log.recover(rig.now.wall, |_| false);
+        rig.log.skip_ahead();
+        rig.now.wall.0 += seconds * 1000;
+        rig.crash();
+        let leap = read(&mut rig, Target::End).1 - end;
+        assert!((seconds + 10..=seconds + 11).contains(&(leap / PACE)), "{leap} after {seconds} s");
+        end += leap;
+        for _ in 0..3 {
+            if is_written_to {
+                batches(&mut rig, 1, 2);
+                end += 2;
+            }
+            rig.crash();
+            assert_eq!(read(&mut rig, Target::End).1, end);
+            rig.wait(100);
+        }
+    }
 }
 
 #[test]
@@ -208,7 +236,8 @@ fn a_salvaged_topic_is_read_again_under_later_indices() {
     *entries(&mut rig, LedgerId::STATE).last_mut().unwrap() = Payload::lost();
     salvage(&mut rig);
     let (read, end) = read(&mut rig, Target::Index(3));
-    assert_eq!((read.len(), end), (2, ERA + 2 * SPACED));
+    assert_eq!(read.len(), 2);
+    assert!((1 << 44..1 << 50).contains(&end), "{end}");
 }
 
 #[test]
@@ -235,7 +264,8 @@ fn only_an_offset_from_before_a_salvage_is_kept_when_its_topic_has_another_ordin
     assert!(is_gone(&mut rig, 3));
     *entries(&mut rig, LedgerId::STATE).last_mut().unwrap() = Payload::lost();
     salvage(&mut rig);
-    assert_eq!([ERA + 3, 3].map(|index| is_gone(&mut rig, index)), [true, false]);
+    let end = read(&mut rig, Target::End).1;
+    assert_eq!([end - 1, 3].map(|index| is_gone(&mut rig, index)), [true, false]);
 }
 
 #[test]

@@ -2,24 +2,25 @@
 //!
 //! **An index never names two messages, and indices rise with the offsets.** Applications keep them in their own databases.
 //! So each entry carries its index, and every owner reads the same. Where messages may have been lost with their indices,
-//! the count leaps to a new *era*, just as message IDs do. See `journal/kafka-offsets.md`.
+//! the count [leaps](super::leaps). See `journal/kafka-offsets.md`.
 
 use std::time::Duration;
 
 use budget::{Account, Charge};
-use ledger::GenerationId;
+use ledger::Time;
 use message::{Metadata, Series};
 use probe::Bug;
 
+use super::leaps::Pace;
 use super::offset::Offset;
 use super::sequences::{Judgement, Sequences};
 use crate::api::{BATCH_BITS, Scale};
-use crate::stored::{EntriesRecord, KnownBatch, Record};
+use crate::stored::{EntriesRecord, KnownBatch, Leaps, Record};
 
-/// An era has this many bits of indices. There are 1,025 at most, so an index fits a signed number.
-const ERA_BITS: u32 = 52;
-/// So many of the entries from before the counting began get indices. They take half of an era.
-const SPACED_ENTRIES_MAX: u64 = 1 << (ERA_BITS - 1 - BATCH_BITS);
+/// So many of the entries from before the counting began get indices.
+const SPACED_ENTRIES_MAX: u64 = 1 << (51 - BATCH_BITS);
+/// A lane cannot take enough entries of so few messages to come near the pace.
+const UNPACED_MAX: u32 = 2;
 
 /// The count of one topic.
 #[derive(Debug)]
@@ -29,19 +30,25 @@ pub struct Indices {
     confirmed: u64,
     /// The index of the next entry to be appended.
     appended: u64,
-    /// Where the present era begins.
+    /// Where it has last leapt to, and how much of its shard's lead that includes.
     floor: u64,
+    lead: u64,
+    /// Whether the state ledger lacks those two.
+    has_leapt: bool,
+    pace: Pace,
     /// What the state ledger has for `confirmed`, once it has the scale.
     saved: Option<u64>,
     sequences: Sequences,
 }
 
 impl Indices {
-    /// Begins to count a topic that keeps the entries from `start` on, and whose next append will be at `next`.
-    pub fn begin(start: Offset, next: Offset, open: GenerationId) -> Box<Self> {
+    /// Begins to count a topic that keeps the entries from `start` on, and whose next append will be at `next`. The
+    /// `origin` is asked for with the number of indices that those entries take.
+    pub fn begin(start: Offset, next: Offset, leaps: &Leaps, origin: impl FnOnce(u64) -> u64) -> Box<Self> {
         let first = start.max(next.saturating_sub(SPACED_ENTRIES_MAX));
-        let scale = Scale { first, origin: era_of(open), written_from: next };
-        Box::new(Self { saved: None, ..*Self::load(scale) })
+        let scale = Scale { first, origin: origin((next - first) << BATCH_BITS), written_from: next };
+        let (floor, lead) = (scale.origin, leaps.lead);
+        Box::new(Self { saved: None, floor, lead, has_leapt: lead > 0, ..*Self::load(scale) })
     }
 
     /// It must then be [taken over](Self::take_over).
@@ -52,6 +59,9 @@ impl Indices {
             confirmed: next,
             appended: next,
             floor: 0,
+            lead: 0,
+            has_leapt: false,
+            pace: Pace::default(),
             saved: Some(next),
             sequences: Sequences::default(),
         })
@@ -68,21 +78,27 @@ impl Indices {
         (self.confirmed, self.saved) = (next, Some(next));
     }
 
-    /// Call it before the entries beyond the checkpoint are replayed.
-    pub fn take_over(&mut self, open: GenerationId) {
-        if !probe::planted(Bug::IndexSurvivesLoss) {
-            self.floor = era_of(open);
+    pub fn load_leap(&mut self, lead: u64, to: u64) {
+        (self.lead, self.floor) = (lead, to);
+    }
+
+    /// Makes the leaps that it has yet to make. Call it before the entries beyond the checkpoint are replayed, since those
+    /// may have made them already. Every owner comes to the same from the same state, so this need not be saved at once.
+    pub fn take_over(&mut self, leaps: &Leaps) {
+        if probe::planted(Bug::IndexSurvivesLoss) {
+            return;
+        }
+        self.floor = self.floor.max(leaps.floor);
+        if leaps.lead > self.lead {
+            self.floor = self.end().saturating_add(leaps.lead - self.lead);
+            (self.lead, self.has_leapt) = (leaps.lead, true);
         }
     }
 
-    /// The number of the era that has this index.
-    pub fn era_with(index: u64) -> u16 {
-        (index >> ERA_BITS) as u16
-    }
-
-    /// The number of the era in which a generation lies.
-    pub fn era_in(generation: GenerationId) -> u16 {
-        Self::era_with(era_of(generation))
+    /// Notes that so many indices are about to be given out. Returns until when their producer must wait, if it must.
+    #[inline]
+    pub fn keep_pace(&mut self, indices: u32, now: Time) -> Option<Time> {
+        if indices > UNPACED_MAX { self.pace.count(indices, now) } else { None }
     }
 
     /// Counts an entry that a takeover has found beyond the checkpoint.
@@ -137,14 +153,22 @@ impl Indices {
         if is_due {
             self.saved = Some(self.confirmed);
         }
+        let leap = (is_due && std::mem::take(&mut self.has_leapt)).then(|| self.leap());
         let batches = std::iter::from_fn(|| self.sequences.take_change(self.saved?));
-        scale.into_iter().chain(is_due.then_some(next)).chain(batches.map(record_of))
+        scale.into_iter().chain(is_due.then_some(next)).chain(leap).chain(batches.map(record_of))
     }
 
     /// The records for a snapshot. Its changes must have just been taken.
     pub fn save(&self) -> impl Iterator<Item = Record> {
-        let all = |next| self.records().into_iter().chain(self.sequences.save(next).map(record_of));
+        let all = |next| {
+            let leap = (self.lead > 0).then(|| self.leap());
+            self.records().into_iter().chain(leap).chain(self.sequences.save(next).map(record_of))
+        };
         self.saved.into_iter().flat_map(all)
+    }
+
+    fn leap(&self) -> Record {
+        Record::Entries(EntriesRecord::Leapt { lead: self.lead, to: self.floor })
     }
 
     fn records(&self) -> [Record; 2] {
@@ -190,30 +214,14 @@ fn record_of(known: KnownBatch) -> Record {
     Record::Entries(EntriesRecord::Sequenced(known))
 }
 
-/// The first index of the era in which a generation lies.
-fn era_of(generation: GenerationId) -> u64 {
-    generation.leaps() << ERA_BITS
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn every_loss_and_every_restore_begins_a_later_era_and_the_two_never_share_one() {
-        let mut generation = GenerationId(5);
-        assert_eq!(era_of(generation), 0);
-        while generation.may_skip() {
-            let eras = [generation, generation.after_loss(), generation.after_restore()].map(era_of);
-            assert!(eras[0] < eras[1] && eras[1] < eras[2] && eras[2] <= 1 << 62, "at {generation}");
-            generation = generation.after_loss();
-        }
-    }
-
-    #[test]
-    fn the_longest_history_leaves_half_of_its_era() {
-        let indices = Indices::begin(0, u64::MAX, GenerationId(1));
-        assert_eq!(indices.end(), 1 << (ERA_BITS - 1));
+    fn the_longest_history_leaves_most_of_the_indices() {
+        let indices = Indices::begin(0, u64::MAX, &Leaps::default(), |_| 0);
+        assert_eq!(indices.end(), 1 << 51);
         assert!(Indices::is_sound(indices.scale()));
     }
 }

@@ -49,7 +49,8 @@ pub fn topic_for(
     }
     if cx.shared.tuning.indexes_new_topics && name.is_persistent() {
         // Until the upgrade is finalized no client can go by indices, and the first that does will begin the count.
-        _ = indices::begin(shard, ledger, shard.table[ledger].entries.chain.stored_end(), cx);
+        let end = shard.table[ledger].entries.chain.stored_end();
+        _ = indices::count(shard, ledger, end..end, cx);
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
     heirs::on_created(shard, ledger, cx);

@@ -15,7 +15,7 @@ use super::{conditions, create, indices};
 use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Standing};
 use crate::api::transactions::Letter;
 use crate::api::{Address, Event, Events};
-use crate::entries::{Indices, Offset};
+use crate::entries::Offset;
 use crate::homed_groups::StoredGroup;
 use crate::log::Action;
 use crate::shard::Shard;
@@ -91,8 +91,8 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     // Only a salvage can lose a topic's ordinal or its name. Then the offset is kept, since it lies before all that the
     // topic has now, and most consumers would skip to the end without it.
     let may_be_salvaged = |index| match probe::planted(Bug::AnyEraKeepsOffset) {
-        true => Indices::era_with(index) < Indices::era_in(cx.log.open_generation()),
-        false => Indices::era_with(index) < shard.table.salvaged_in(),
+        true => cx.log.era() != Default::default(),
+        false => shard.table.may_be_salvaged_since(index),
     };
     let index = if let Hold::AtLeast(index) | Hold::Exactly(index) = follow.hold { index } else { 0 };
     if follow.ordinal.is_some_and(|meant| ordinal != Some(meant)) && !may_be_salvaged(index) {

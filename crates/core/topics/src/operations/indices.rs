@@ -1,7 +1,9 @@
 //! Clients that go by [indices](crate::entries::Indices): beginning to count a topic's messages, and finding a place.
 
+use std::ops::Range;
+
 use ledger::log::Log;
-use ledger::{LedgerId, Level};
+use ledger::{LedgerId, Level, Now};
 use probe::Bug;
 
 use crate::api::{Address, Event, Events, Handle, Located, Progress, Refusal, RefusalKind, Target};
@@ -9,6 +11,7 @@ use crate::entries::{Indices, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, Party, Shared, SubscriptionKey};
+use crate::stored::{EntriesRecord, Leaps, Record};
 use crate::subscription::{Locator, Search, Seeker};
 
 /// Has a topic count its messages from now on, unless it does already.
@@ -18,18 +21,61 @@ pub fn begin(
     start: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
-    let topic = &mut shard.table[ledger];
-    if topic.entries.indices.is_none() {
-        cx.shared
-            .level
-            .require(Level::TWO)
-            .map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
-        let unconfirmed = shard.pending.actions().filter(|action| action.appends_to(ledger)).count();
-        let next = topic.entries.chain.stored_end() + unconfirmed as u64;
-        topic.entries.indices = Some(Indices::begin(start, next, cx.log.open_generation()));
-        shard.writer.touch(ledger, cx.now);
+    let topic = &shard.table[ledger];
+    if topic.entries.indices.is_some() {
+        return Ok(());
     }
+    let unconfirmed = shard.pending.actions().filter(|action| action.appends_to(ledger)).count();
+    count(shard, ledger, start..topic.entries.chain.stored_end() + unconfirmed as u64, cx)
+}
+
+/// The same for a topic that does not count yet, and has these `entries` so far.
+pub fn count(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    entries: Range<Offset>,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    cx.shared
+        .level
+        .require(Level::TWO)
+        .map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
+    let (open, now) = (cx.log.open_generation(), cx.now.wall);
+    let leaps = shard.table.leaps.unwrap_or_else(|| Leaps::first(cx.log.era(), open, false, now));
+    note_leaps(shard, leaps, cx.now);
+    let origin = |spaced| leaps.origin(spaced, open, now);
+    shard.table[ledger].entries.indices = Some(Indices::begin(entries.start, entries.end, &leaps, origin));
+    shard.writer.touch(ledger, cx.now);
     Ok(())
+}
+
+/// Has the topics that have just been loaded leap, if their shard may have lost anything since they were saved.
+pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    let (era, table) = (cx.log.era(), &mut shard.table);
+    let mut leaps = match table.leaps {
+        Some(leaps) => leaps,
+        None => {
+            let has_indices = table.iter_mut().any(|topic| topic.entries.indices.is_some());
+            let salvaged_below = table.formerly_salvaged_below;
+            if !has_indices && salvaged_below == 0 {
+                return;
+            }
+            let has_indices = has_indices || salvaged_below > 0;
+            Leaps { salvaged_below, ..Leaps::first(era, cx.log.open_generation(), has_indices, cx.now.wall) }
+        }
+    };
+    if leaps.era != era {
+        leaps.enter(era, table.written_at, cx.now.wall);
+    }
+    note_leaps(shard, leaps, cx.now);
+    let counts = shard.table.iter_mut().filter_map(|topic| topic.entries.indices.as_mut());
+    counts.for_each(|indices| indices.take_over(&leaps));
+}
+
+fn note_leaps(shard: &mut Shard, leaps: Leaps, now: Now) {
+    if shard.table.leaps.replace(leaps) != Some(leaps) {
+        shard.writer.record(LedgerId::FIRST_TOPIC, &Record::Entries(EntriesRecord::Leaps(leaps)), now);
+    }
 }
 
 /// Takes a producer's or a reader's request to go by indices.

@@ -187,6 +187,7 @@ impl Phase {
         shard.writer = writer;
         shard.page_waiters.has_volumes = cx.log.closed().iter().any(|it| it.volume.is_some());
         *self = Phase::Replaying(Tails::default());
+        super::indices::take_over(shard, cx);
         super::compaction::take_over(shard, cx);
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
@@ -198,9 +199,6 @@ impl Phase {
                 continue;
             }
             topic.sizes.fit_to(&topic.entries.chain, topic.entries.checkpoint);
-            if let Some(indices) = &mut topic.entries.indices {
-                indices.take_over(cx.log.open_generation());
-            }
             for subscription in topic.subscriptions.iter_mut() {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }

@@ -30,6 +30,11 @@ impl Rests {
         self.until.insert(client, until);
     }
 
+    /// The same, unless it must wait for longer already.
+    pub(crate) fn extend(&mut self, client: ClientId, until: Time, now: Time) {
+        self.begin(client, self.until.get(&client).map_or(until, |&earlier| earlier.max(until)), now);
+    }
+
     /// Whether its next publish must wait.
     #[inline]
     pub fn holds(&self, client: ClientId) -> bool {

@@ -15,7 +15,7 @@ use super::salvaged_transactions::SalvagedTransactions;
 use crate::entries::{Offset, Timeline};
 use crate::feed::{Source, Translation};
 use crate::homed_groups::Groups;
-use crate::stored::{FeedRecord, Header, Record, SubscriptionId};
+use crate::stored::{EntriesRecord, FeedRecord, Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
 
@@ -65,6 +65,8 @@ pub struct Gathering {
     named: Vec<LedgerId>,
     /// The last commit, while it is unbroken.
     commit: Option<Commit>,
+    /// The highest index that any record has named.
+    pub highest_index: u64,
 }
 
 #[derive(Debug, Default)]
@@ -134,6 +136,13 @@ impl Gathering {
     }
 
     fn note(&mut self, ledger: LedgerId, record: Record) {
+        self.highest_index = self.highest_index.max(match record {
+            Record::Entries(EntriesRecord::NextIndex(index) | EntriesRecord::Leapt { to: index, .. }) => {
+                index
+            }
+            Record::Entries(EntriesRecord::Leaps(leaps)) => leaps.floor.saturating_add(leaps.lead),
+            _ => 0,
+        });
         let remains = self.topics.entry(ledger).or_default();
         let is_news = matches!(&record, Record::Created(name)
             if remains.unproven.is_some() || remains.name.as_ref() != Some(name));
@@ -301,8 +310,15 @@ pub fn find_feeds(table: &mut Table, sharding: &records::Sharding) {
     }
 }
 
-/// Gives each topic its closed ledgers, and rewinds those whose state is not whole or does not fit them.
-pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTopicNamer, is_whole: bool) {
+/// Gives each topic its closed ledgers, and rewinds those whose state is not whole or does not fit them. Returns the
+/// highest index to which any of those is known to have counted.
+pub fn link_chains(
+    table: &mut Table,
+    closed: &[ClosedGeneration],
+    namer: LostTopicNamer,
+    is_whole: bool,
+) -> u64 {
+    let mut highest = 0;
     for generation in closed {
         for (ledger, extent) in generation.ledgers.iter().filter(|(ledger, _)| ledger.is_topic()) {
             fill_up_to(table, ledger, namer);
@@ -313,29 +329,31 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     let doubtful: BTreeSet<_> =
         table.ledgers().filter(|&ledger| !(is_whole && fits_with_tables(table, ledger))).collect();
     for &ledger in &doubtful {
-        rewind(&mut table[ledger], 0);
+        highest = highest.max(rewind(&mut table[ledger], 0));
     }
     for feed in table.feeds().map(|(ledger, _)| ledger).collect::<Vec<_>>() {
         let sources: Vec<_> = table.covered_by(feed).chain(table.sources_of(feed)).collect();
         // Its pointers may name other entries now. So it leaves them behind, and every entry gets a new one.
         if sources.iter().chain([&feed]).any(|ledger| doubtful.contains(ledger)) {
             let end = table[feed].entries.chain.stored_end();
-            rewind(&mut table[feed], end);
+            highest = highest.max(rewind(&mut table[feed], end));
             for ledger in sources {
                 table[ledger].source = Some(Source::load(feed, Some(table[ledger].entries.chain.start())));
             }
         }
     }
+    highest
 }
 
-/// Forgets all that depends on offsets, and has the topic and its subscriptions begin at `start` or its first ledger.
-fn rewind(topic: &mut Topic, start: Offset) {
+/// Forgets all that depends on offsets, and has the topic and its subscriptions begin at `start` or its first ledger. Returns
+/// the index to which it had counted.
+fn rewind(topic: &mut Topic, start: Offset) -> u64 {
     tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
     topic.entries.chain.start_at(start);
     topic.entries.checkpoint = topic.entries.chain.stored_end();
     topic.entries.anchor = None;
-    // The count begins again, in the era that the loss has opened.
-    topic.entries.indices = None;
+    // The count begins again, beyond all that it can have reached.
+    let counted_to = topic.entries.indices.take().map_or(0, |indices| indices.end());
     topic.forget_withheld();
     topic.forget_tables();
     topic.sizes = Default::default();
@@ -344,6 +362,7 @@ fn rewind(topic: &mut Topic, start: Offset) {
     topic.places.rewind(topic.entries.chain.start());
     topic.producers.uploads.get_or_insert_default().forget_progress();
     topic.subscriptions.iter_mut().for_each(|subscription| subscription.rewind(topic.entries.chain.start()));
+    counted_to
 }
 
 /// A topic whose ordinal is lost goes by its ledger id. If that is another topic's ordinal, the two would share ids.

@@ -106,9 +106,6 @@ fn write_head(topic: &mut Topic, out: &mut Records) {
     Record::ordinal_of(topic).into_iter().for_each(&mut write);
     FeedRecord::all_of(topic).for_each(&mut write);
     topic.limits_seen.map(Record::LimitsSeen).into_iter().for_each(&mut write);
-    if topic.salvaged_in > 0 {
-        write(Record::Entries(EntriesRecord::SalvagedIn(topic.salvaged_in)));
-    }
     topic.former_uses.iter().flat_map(|uses| uses.save()).map(Record::Quirk).for_each(&mut write);
     write(Record::trimmed(topic.entries.chain.base()));
     if topic.entries.chain.start() > topic.entries.chain.base().offset {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ledger::roll_call::Era;
 use ledger::{GenerationId, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +47,33 @@ pub enum EntriesRecord {
     NextIndex(u64),
     /// A batch before the checkpoint, from an idempotent producer of Kafka's. `Sequenced` has replaced this.
     Batch(SavedBatch),
-    /// The shard's topics were last gathered from a broken state in this era. It is written about the first topic, and
-    /// outlives it.
+    /// The shard's topics were last gathered from a broken state at this many leaps of the generations. `Leaps` has
+    /// replaced this.
     SalvagedIn(u16),
     /// A batch before the checkpoint, from an idempotent producer of Kafka's.
     Sequenced(KnownBatch),
+    /// How far the shard's indices have leapt. It is written about the first topic, and outlives it.
+    Leaps(Leaps),
+    /// The topic's count has taken in so much of its shard's lead, and last leapt to this index.
+    Leapt {
+        /// See [`Leaps::lead`].
+        lead: u64,
+        /// No later message has a lower index.
+        to: u64,
+    },
+}
+
+/// How far a shard's indices have leapt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaps {
+    /// The last that they allow for.
+    pub era: Era,
+    /// No new message of any topic has a lower index.
+    pub floor: u64,
+    /// The sum of the leaps by which every topic has gone on from its own count.
+    pub lead: u64,
+    /// The indices below this may be from before a salvage, which can lose topics' names and ordinals.
+    pub salvaged_below: u64,
 }
 
 /// What tells the resends of a batch, and of those before it, from new ones.

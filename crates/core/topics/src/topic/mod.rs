@@ -125,8 +125,6 @@ pub struct Topic {
     policies_edition: u64,
     /// The newest limits that its shard has seen. Only the first place of the table has them, whatever topic is there.
     pub limits_seen: Option<LimitsVersion>,
-    /// The era of its shard's last salvage, or zero. Only the first place has that, too.
-    pub salvaged_in: u16,
     /// What Go's transactions have done with the shard's deleted topics. Only the first place has that, too.
     pub former_uses: Option<Box<FormerUses>>,
     /// Whether the [starts](crate::operations::earlier_tables) of its shard's subscriptions have been judged. This too is
@@ -178,7 +176,6 @@ impl Topic {
             ttl_seconds: None,
             policies_edition: 0,
             limits_seen: None,
-            salvaged_in: 0,
             former_uses: None,
             has_vouched_starts: false,
             evictions_at: None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
 use ledger::meta::LimitsVersion;
-use ledger::{LedgerId, ShardId};
+use ledger::{LedgerId, ShardId, WallTime};
 use records::{TopicName, feed};
 
 use super::meter::Meter;
@@ -17,7 +17,7 @@ use crate::places::Places;
 use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
 use crate::shelf::Chains;
-use crate::stored::Pointer;
+use crate::stored::{Leaps, Pointer};
 use crate::subscription::Subscription;
 
 /// A walk over many topics fetches so many from memory at a time.
@@ -38,6 +38,12 @@ pub struct Table {
     last_found: Cell<Option<LedgerId>>,
     /// The highest ordinal, once this owner has created a topic.
     last_ordinal: Option<u64>,
+    /// How far its indices have leapt, once a topic has any.
+    pub leaps: Option<Leaps>,
+    /// What an earlier build has recorded in the place of [`Leaps::salvaged_below`].
+    pub formerly_salvaged_below: u64,
+    /// When the last commit that it was loaded from began.
+    pub written_at: WallTime,
 }
 
 /// All the places of a table but one.
@@ -135,16 +141,9 @@ impl Table {
         self.topics.first()?.limits_seen
     }
 
-    /// The [era](crate::entries::Indices) in which ordinals and names may last have been lost, or zero.
-    pub fn salvaged_in(&self) -> u16 {
-        self.topics.first().map_or(0, |first| first.salvaged_in)
-    }
-
-    pub fn note_salvage(&mut self, era: u16) {
-        if self.topics.is_empty() {
-            self.add_vacant();
-        }
-        self.topics[0].salvaged_in = era;
+    /// Whether topics' ordinals and names may have been lost since this index was given out.
+    pub fn may_be_salvaged_since(&self, index: u64) -> bool {
+        self.leaps.is_some_and(|leaps| index < leaps.salvaged_below)
     }
 
     pub fn len(&self) -> usize {

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::catalogue_copy::Catalogue;
 use ledger::rebuild::{Attendance, Doubt, Finding, Overview, RebuiltShard, ShardSurvey, Survey};
 use ledger::roll_call::RollCall;
-use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId};
+use ledger::{ClusterSettings, Level, NodeName, Replication, RollCallId, ShardId};
 
 use super::surveyor::{Failure, Surveyor, wrong_answer};
-use crate::{copy, inheritance, key};
+use crate::{copy, inheritance, key, place};
 
 /// The most generations in one question.
 const KEYS_MAX: usize = 512;
@@ -61,10 +61,23 @@ pub async fn plan(
             unopened.push(shard);
         }
     }
-    Ok(Plan { settings, attendance, roll_call, shards, strayed, unopened, catalogue, overviews })
+    let mut plan = Plan { settings, attendance, roll_call, shards, strayed, unopened, catalogue, overviews };
+    if plan.keeps_its_era(&last_call)? {
+        plan.roll_call.excuse_leaps_since(last_call.first_free_number);
+    }
+    Ok(plan)
 }
 
 impl Plan {
+    /// Whether every shard is known to have all that it has confirmed under the `last` roll call of the old store.
+    fn keeps_its_era(&self, last: &RollCall) -> Result<bool, Failure> {
+        let mut known = self.overviews.iter().flat_map(|node| &node.watermarks);
+        Ok(copy::record::<Level>(&self.catalogue, key::LEVEL)?.is_some_and(|level| level > Level::ONE)
+            && self.doubts().next().is_none()
+            && known.all(|key| key.generation.skips_beyond(last.first_free_number) == 0)
+            && place::put_back_in_rebuild(&self.catalogue, &self.overviews)?.is_none())
+    }
+
     /// What cannot be decided. Unless there is nothing, the rebuilt cluster may lack something that was acknowledged.
     pub fn doubts(&self) -> impl Iterator<Item = &Doubt> {
         self.attendance.doubt.iter().chain(self.shards.values().flat_map(|shard| &shard.doubts))

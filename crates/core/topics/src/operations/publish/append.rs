@@ -32,6 +32,11 @@ pub fn account(
     {
         cx.shared.rests.begin(incoming.address.client, until, cx.now.time);
     }
+    if let Some(indices) = &mut shard.table[incoming.ledger].entries.indices
+        && let Some(until) = indices.keep_pace(metadata.indices(), cx.now.time)
+    {
+        cx.shared.rests.extend(incoming.address.client, until, cx.now.time);
+    }
     if let Some(member) = Membership::of(metadata) {
         sends::appended(shard, member.id, cx);
     }
