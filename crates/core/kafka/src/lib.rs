@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 mod admin;
+mod arrival;
 pub mod batches;
 mod bounds;
 mod brokers;

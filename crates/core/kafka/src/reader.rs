@@ -9,13 +9,14 @@ use std::task::Poll;
 use kafka_protocol::ResponseError as Code;
 use lane::ClientId;
 use ledger::Time;
-use message::{Body, Metadata, Part, Unpacking};
+use message::Body;
 use records::TopicName;
 use topics::{
-    Ack, Address, ConsumerOptions, EntryPart, Located, MessageId, Request, Role, StartAt, SubscriptionKind,
-    Target,
+    Ack, Address, ConsumerOptions, EntryPart, Located, MessageId, Progress, Request, Role, StartAt,
+    SubscriptionKind, Target,
 };
 
+use crate::arrival::{Arrival, Content};
 use crate::batches::{Outgoing, Record};
 use crate::context::{Cx, Order};
 use crate::fault::Fault;
@@ -23,6 +24,8 @@ use crate::mailbox::News;
 
 /// It asks for about so many bytes ahead, and so many messages at most. A grant takes effect only after a barrier.
 const WINDOW_MAX: (usize, usize) = (4 << 20, 100_000);
+/// An entry's records can take far more than it does. Beyond this, and beyond what was asked for, an answer ends inside it.
+const UNDIVIDED_BYTES_MAX: usize = 1 << 20;
 const FIRST_WINDOW: usize = 100;
 /// No larger message is sent. librdkafka takes no answer of over 100 MB.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -50,24 +53,8 @@ pub struct Reader {
     window: usize,
     /// The permits that it has granted, less the messages that it has let go.
     granted: i64,
+    pub opened_at: Time,
     pub used_at: Time,
-}
-
-struct Arrival {
-    id: MessageId,
-    index: u64,
-    /// How many indices and permits it takes.
-    count: u32,
-    bytes: usize,
-    content: Content,
-}
-
-enum Content {
-    /// A message or a batch that can be read in one step.
-    Entry(Body),
-    /// A message that is chunked, encrypted or very large.
-    Packed(Body, Unpacking),
-    Unsendable(Fault),
 }
 
 impl Reader {
@@ -103,6 +90,7 @@ impl Reader {
             passed: (from, from),
             window: FIRST_WINDOW,
             granted: 0,
+            opened_at: cx.now(),
             used_at: cx.now(),
         }
     }
@@ -161,46 +149,59 @@ impl Reader {
         self.chunks.1
     }
 
-    /// The index at its topic's end, and whether it has handed out all that it ever will before that.
-    pub fn end(&self, cx: &Cx) -> Option<(u64, bool)> {
-        let progress = cx.lane.progress(self.address).filter(|_| matches!(self.stage, Stage::Reading(_)))?;
-        Some((progress.end, progress.has_all && self.arrived.is_empty()))
+    /// An index at which its topic has ended since it was located, and beyond all that it has been sent.
+    pub fn end(&self, cx: &Cx) -> Option<u64> {
+        let Stage::Reading(located) = self.stage else { return None };
+        let reached = self.arrived.back().map_or(0, |last| last.index + u64::from(last.count));
+        let present = cx.lane.progress(self.address).map_or(0, |progress| progress.end);
+        Some(located.end.max(self.passed.1).max(reached).max(present))
     }
 
-    /// The batches from `index` on. They have whole entries of `bytes_max` at most, or one larger if it `may_exceed` that.
+    /// The batches from `index` on, of about `bytes_max`. If it `may_exceed` that, it has a record whatever its size.
     pub fn fetch(
         &mut self,
         index: u64,
         bytes_max: usize,
         may_exceed: bool,
         cx: &mut Cx,
-    ) -> Result<Vec<u8>, Fault> {
+    ) -> Result<Outgoing, Fault> {
         assert!(self.can_serve(index), "a fetch from elsewhere gets a new reader");
+        let progress = cx.lane.progress(self.address);
+        // They have expired while they waited here.
+        while self.arrived.front().zip(progress).is_some_and(|(next, it)| next.offset < it.wanted_from) {
+            self.release_next();
+            self.grant(cx);
+        }
         let mut out = Outgoing::new(self.is_of_feed, self.arrived_bytes.min(bytes_max));
-        let mut last = None;
+        let (mut last, full) = (None, bytes_max.max(UNDIVIDED_BYTES_MAX));
         while let Some(next) = self.arrived.front()
             && (out.size() + next.bytes <= bytes_max || (may_exceed && out.size() == 0))
         {
             let write = |record: &Record| {
-                if record.index >= index {
+                if out.size() >= full {
+                    return ControlFlow::Break(());
+                } else if record.index >= index {
                     out.push(record);
                 }
-                ControlFlow::<()>::Continue(())
+                ControlFlow::Continue(())
             };
             match self.take_next(write, cx) {
-                Poll::Ready(Ok((id, _))) => last = Some(id),
+                Poll::Ready(Ok(ControlFlow::Continue(id))) => last = Some(id),
                 Poll::Ready(Err(fault)) if out.size() == 0 => return Err(fault),
-                Poll::Ready(Err(_)) | Poll::Pending => break,
+                Poll::Ready(Ok(ControlFlow::Break(())) | Err(_)) | Poll::Pending => break,
             }
         }
         // Without this, a consumer that waits to reach the end would wait for ever behind an aborted message.
-        if let Some((end, true)) = self.end(cx).filter(|&(end, _)| end > index.max(self.passed.0)) {
+        if let Some(Progress { end, has_all: true, .. }) = progress
+            && self.arrived.is_empty()
+            && end > index.max(self.passed.0)
+        {
             probe::reached("kafka: a fetch passes a gap at the end");
             out.pass_to(end);
             self.passed.1 = end;
         }
         self.let_go(last, cx);
-        Ok(out.finish())
+        Ok(out)
     }
 
     /// The index and the time of its first record that has this time or a later one, if it has one.
@@ -213,15 +214,15 @@ impl Reader {
                 _ => ControlFlow::Continue(()),
             };
             match self.take_next(test, cx)? {
-                Poll::Ready((_, Some(found))) => return Poll::Ready(Ok(Some(found))),
-                Poll::Ready((id, None)) => last = Some(id),
+                Poll::Ready(ControlFlow::Break(found)) => return Poll::Ready(Ok(Some(found))),
+                Poll::Ready(ControlFlow::Continue(id)) => last = Some(id),
                 Poll::Pending => break,
             }
         }
         self.let_go(last, cx);
         let is_blocked =
             self.arrived.is_empty() && cx.lane.progress(self.address).is_some_and(|it| it.has_all_readable);
-        if is_blocked || self.passed.0 >= end { Poll::Ready(Ok(None)) } else { Poll::Pending }
+        if is_blocked || self.passed.1 >= end { Poll::Ready(Ok(None)) } else { Poll::Pending }
     }
 
     fn arrive(&mut self, id: MessageId, offset: u64, body: Body, located: Located, cx: &mut Cx) {
@@ -253,7 +254,6 @@ impl Reader {
             self.stage = Stage::Failed(Fault::elsewhere());
             return;
         };
-        let is_plain = metadata.compression == 0 || metadata.batch_size.is_some();
         let content = if is_too_large {
             Content::Unsendable(Fault::new(
                 Code::MessageTooLarge,
@@ -261,58 +261,39 @@ impl Reader {
             ))
         } else if is_damaged || !is_whole {
             Content::Unsendable(Fault::new(Code::CorruptMessage, "a message does not match its checksum"))
-        } else if is_plain && metadata.chunk.is_none() && !metadata.is_encrypted {
-            Content::Entry(body)
         } else {
-            Content::Packed(body.clone(), Unpacking::new(body, earlier))
+            Content::of(body, earlier)
         };
         let bytes = if is_too_large { 0 } else { size.max(earlier_bytes) } + size_of::<Arrival>();
         self.window = (WINDOW_MAX.0 * count as usize / bytes).clamp(1, WINDOW_MAX.1);
         self.arrived_bytes += bytes;
-        self.arrived.push_back(Arrival { id, index, count, bytes, content });
+        self.arrived.push_back(Arrival { id, offset, index, count, bytes, taken: 0, content });
     }
 
-    /// Shows the records of the next arrival to `visit` until that breaks off, and lets go of the arrival.
+    /// Shows the records of the next arrival to `visit`. Unless that breaks off, it lets go of the arrival.
     fn take_next<T>(
         &mut self,
-        mut visit: impl FnMut(&Record) -> ControlFlow<T>,
+        visit: impl FnMut(&Record) -> ControlFlow<T>,
         cx: &mut Cx,
-    ) -> Poll<Result<(MessageId, Option<T>), Fault>> {
-        let Arrival { index, content, .. } = self.arrived.front_mut().expect("something has arrived");
-        let found = match content {
-            Content::Unsendable(fault) => return Poll::Ready(Err(fault.clone())),
-            Content::Entry(body) => visit_entry(*index, body, visit),
-            Content::Packed(body, unpacking) => {
-                let Poll::Ready(plain) = unpacking.poll_next() else {
-                    cx.wake_after(std::time::Duration::ZERO);
-                    return Poll::Pending;
-                };
-                let metadata = body.metadata().unwrap_or_default();
-                match plain {
-                    Some(plain) => {
-                        let own = plain.entry.payload().unwrap_or_default();
-                        let payload =
-                            Vec::from_iter(plain.front.iter().map(|part| &part[..]).chain([own])).concat();
-                        let (part, properties) = Part::alone(&plain.entry, &payload);
-                        visit(&Record {
-                            index: *index,
-                            part,
-                            properties,
-                            metadata: &metadata,
-                            is_unreadable: false,
-                        })
-                    }
-                    None => visit(&unreadable(*index, body, &metadata)),
-                }
-            }
+    ) -> Poll<Result<ControlFlow<T, MessageId>, Fault>> {
+        let next = self.arrived.front_mut().expect("something has arrived");
+        let Poll::Ready(flow) = next.visit(visit)? else {
+            cx.wake_after(std::time::Duration::ZERO);
+            return Poll::Pending;
         };
-        let Arrival { id, index, count, bytes, .. } =
-            self.arrived.pop_front().expect("it has just been seen");
+        // A client goes on just after the last record that it has had, even if that stood for a whole batch.
+        if next.taken > 0 {
+            self.passed.0 = self.passed.0.max(next.index + u64::from(next.taken));
+        }
+        Poll::Ready(Ok(flow.map_continue(|()| self.release_next())))
+    }
+
+    fn release_next(&mut self) -> MessageId {
+        let Arrival { id, index, count, bytes, .. } = self.arrived.pop_front().expect("it has been seen");
         self.arrived_bytes -= bytes;
         self.granted -= i64::from(count);
-        let end = (index + u64::from(count)).max(self.passed.0);
-        self.passed = (end, self.passed.1.max(end));
-        Poll::Ready(Ok((id, found.break_value())))
+        self.passed.1 = self.passed.1.max(index + u64::from(count));
+        id
     }
 
     /// Lets the topic's retention have all up to the `last` entry that has been taken, and asks for more.
@@ -338,33 +319,4 @@ impl Reader {
             cx.order(Order::Request(self.address, Request::Flow(permits as u32)));
         }
     }
-}
-
-fn visit_entry<T>(
-    first: u64,
-    body: &Body,
-    mut visit: impl FnMut(&Record) -> ControlFlow<T>,
-) -> ControlFlow<T> {
-    let metadata = &body.metadata().unwrap_or_default();
-    let Some(payload) = body.fully_uncompressed(metadata) else {
-        return visit(&unreadable(first, body, metadata));
-    };
-    let Some(count) = metadata.batch_size else {
-        let (part, properties) = Part::alone(body, &payload);
-        return visit(&Record { index: first, part, properties, metadata, is_unreadable: false });
-    };
-    let mut rest = &payload[..];
-    for index in first..first + u64::from(count) {
-        let Ok((part, properties)) = Part::split_off(&mut rest) else {
-            return visit(&unreadable(index, body, metadata));
-        };
-        visit(&Record { index, part, properties, metadata, is_unreadable: false })?;
-    }
-    ControlFlow::Continue(())
-}
-
-/// An error would stop every consumer at this entry for good, and to leave it out would hide it.
-fn unreadable<'a>(index: u64, body: &'a Body, metadata: &'a Metadata) -> Record<'a> {
-    let (part, properties) = Part::alone(body, body.payload().unwrap_or_default());
-    Record { index, part, properties, metadata, is_unreadable: true }
 }

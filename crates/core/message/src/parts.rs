@@ -12,12 +12,12 @@ const EXACT_HEADERS: u64 = 2036;
 
 /// The tags under which a message has what a [`Part`] shows.
 #[derive(Clone, Copy, Debug)]
-struct Tags {
+pub(crate) struct Tags {
     properties: u64,
     key: u64,
-    is_key_base64: u64,
+    pub is_key_base64: u64,
     event_time: u64,
-    is_null: u64,
+    pub is_null: u64,
     is_key_null: u64,
 }
 
@@ -29,7 +29,7 @@ const ALONE: Tags = Tags {
     is_null: 25,
     is_key_null: 30,
 };
-const BATCHED: Tags = Tags {
+pub(crate) const BATCHED: Tags = Tags {
     properties: BATCHED_PROPERTIES,
     key: BATCHED_PARTITION_KEY,
     is_key_base64: 6,

@@ -8,6 +8,7 @@ use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized
 use crate::metadata::{
     BATCH_SIZE, BATCHED_PARTITION_KEY, BATCHED_PAYLOAD_SIZE, COMPRESSION, Metadata, UNCOMPRESSED_SIZE, split,
 };
+use crate::parts::BATCHED;
 
 const NULL_VALUE: u64 = 25;
 /// A batched message without a payload, which Pulsar's flag `compacted_out` marks.
@@ -20,8 +21,11 @@ const SIZE_FIELDS_BYTES: usize = 12;
 pub struct Batched<'a> {
     /// Its own key. The batch's says nothing of it.
     pub key: Option<&'a [u8]>,
+    /// Whether that key stands for other bytes.
+    pub is_key_base64: bool,
     /// What its application has sent. It is empty if that was null.
     pub value: &'a [u8],
+    is_null: bool,
     /// All that it takes of the batch.
     bytes: &'a [u8],
 }
@@ -32,19 +36,32 @@ impl<'a> Batched<'a> {
         let mut messages = Vec::with_capacity(count.min(batch.len()));
         while !batch.is_empty() && messages.len() < count {
             let (header, rest) = split_sized(batch)?;
-            let (mut key, mut size) = (None, None);
+            let (mut key, mut size, mut is_key_base64, mut is_null) = (None, None, false, false);
             for field in Fields::new(header) {
                 match field.ok()? {
                     (BATCHED_PARTITION_KEY, Value::Bytes(bytes)) => key = Some(bytes),
                     (BATCHED_PAYLOAD_SIZE, Value::Number(number)) => size = usize::try_from(number).ok(),
+                    (tag, Value::Number(flag)) if tag == BATCHED.is_key_base64 => is_key_base64 = flag != 0,
+                    (tag, Value::Number(flag)) if tag == BATCHED.is_null => is_null = flag != 0,
                     _ => {}
                 }
             }
             let (value, rest) = rest.split_at_checked(size?)?;
-            messages.push(Self { key, value, bytes: &batch[..batch.len() - rest.len()] });
+            messages.push(Self {
+                key,
+                is_key_base64,
+                value,
+                is_null,
+                bytes: &batch[..batch.len() - rest.len()],
+            });
             batch = rest;
         }
         (batch.is_empty() && messages.len() == count).then_some(messages)
+    }
+
+    /// Whether it deletes its key, in a batch with this `metadata`. Kafka's producers tell an empty value from a null one.
+    pub fn is_tombstone(&self, metadata: &Metadata) -> bool {
+        self.value.is_empty() && (self.is_null || metadata.series_bytes.is_none())
     }
 }
 

@@ -113,11 +113,35 @@ impl Unpacking {
 
     /// Yields the entry as it is, for a device that does not want it.
     pub fn untouched(entry: Body) -> Self {
-        Self(Stage::Single(Plain { front: Vec::new(), entry }))
+        Self::again(Plain { front: Vec::new(), entry })
+    }
+
+    /// Yields a message that has been unpacked already.
+    pub fn again(plain: Plain) -> Self {
+        Self(Stage::Single(plain))
     }
 
     /// The next message. If that is pending, call again once other work has had its turn.
     pub fn poll_next(&mut self) -> Poll<Option<Plain>> {
+        std::task::ready!(self.poll_unpacked());
+        Poll::Ready(match std::mem::take(&mut self.0) {
+            Stage::Single(plain) => Some(plain),
+            Stage::Batch(batch, publish_time) => split_batch(&batch, publish_time).map(|(plain, rest)| {
+                self.0 = Stage::Batch(rest, publish_time);
+                plain
+            }),
+            Stage::Joining(..) | Stage::Inflating(..) | Stage::Over => None,
+        })
+    }
+
+    /// What is left of its payload, if it is a batch that can be opened. It is pending as [`Self::poll_next`] is.
+    pub fn poll_batch(&mut self) -> Poll<Option<Bytes>> {
+        std::task::ready!(self.poll_unpacked());
+        Poll::Ready(if let Stage::Batch(batch, _) = &self.0 { Some(batch.clone()) } else { None })
+    }
+
+    /// Does one step of joining and decompressing, unless that is over.
+    fn poll_unpacked(&mut self) -> Poll<()> {
         loop {
             self.0 = match std::mem::take(&mut self.0) {
                 Stage::Joining(entry, mut chunks, mut joined) => {
@@ -141,13 +165,10 @@ impl Unpacking {
                         }
                     }
                 }
-                Stage::Single(plain) => return Poll::Ready(Some(plain)),
-                Stage::Batch(batch, publish_time) => {
-                    let Some((plain, rest)) = split_batch(&batch, publish_time) else { continue };
-                    self.0 = Stage::Batch(rest, publish_time);
-                    return Poll::Ready(Some(plain));
+                unpacked @ (Stage::Single(_) | Stage::Batch(..) | Stage::Over) => {
+                    self.0 = unpacked;
+                    return Poll::Ready(());
                 }
-                Stage::Over => return Poll::Ready(None),
             };
         }
     }

@@ -96,10 +96,21 @@ impl Outgoing {
         out.extend_from_slice(&self.headers);
     }
 
-    /// Adds a batch without records that ends before `end`. A consumer goes on from there, as after a compaction.
+    /// Has a consumer go on at `end`, as after a compaction. Some mishandle a batch without records, so that is the last
+    /// resort. If the last batch cannot be stretched so far, this is left to the next answer.
     pub fn pass_to(&mut self, end: u64) {
-        self.begin(end - 1, -1);
-        self.open.as_mut().expect("it has just been begun").end = end;
+        if self.open.is_none() {
+            self.begin(end - 1, -1);
+        }
+        let open = self.open.as_mut().expect("it has been begun");
+        if i32::try_from(end - open.first).is_ok() {
+            open.end = end;
+        }
+    }
+
+    /// Whether it only [passes](Self::pass_to) a gap.
+    pub fn is_only_a_gap(&self) -> bool {
+        self.open.is_some_and(|open| open.count == 0)
     }
 
     /// All of its batches.

@@ -24,8 +24,11 @@ const ANSWER_BYTES_MAX: usize = 4 << 20;
 const AWAITED_BYTES_MAX: usize = 1 << 20;
 /// That is well within the time after which a reader counts as unused.
 const WAIT_MAX: Duration = Duration::from_secs(20);
-/// However short its wait, a fetch gives a new reader this long. An empty answer would only be followed by the next fetch.
+/// However short its wait, a fetch gives a new reader this long. Its partition must otherwise be answered with an error,
+/// since its end is not known.
 const START_WAIT: Duration = Duration::from_millis(500);
+/// The latest version that kafka-go asks in. It goes back to offset 1 at an answer that has only a batch without records.
+const LAST_VERSION_OF_KAFKA_GO: i16 = 10;
 
 struct Wanted {
     partition: i32,
@@ -84,11 +87,11 @@ impl Fetch {
     }
 
     fn is_due(&mut self, session: &mut Session, cx: &mut Cx) -> bool {
-        let (mut bytes, mut is_starting) = (0, false);
+        let (mut bytes, mut last_opened) = (0, None);
         for wanted in self.wanted() {
             let Ok(reader) = wanted.reader.clone().and_then(|id| session.reader(id, cx)) else { return true };
             match reader.located() {
-                Poll::Pending => is_starting = true,
+                Poll::Pending => last_opened = last_opened.max(Some(reader.opened_at)),
                 Poll::Ready(Ok(_)) => bytes += reader.arrived_bytes(),
                 Poll::Ready(Err(_)) => return true,
             }
@@ -97,8 +100,12 @@ impl Fetch {
             let own = BTreeSet::from_iter(self.wanted().filter_map(|wanted| wanted.reader.clone().ok()));
             session.make_room(|id| own.contains(&id), cx);
         }
-        if is_starting && bytes == 0 && self.wait < START_WAIT {
+        if last_opened.is_some() && bytes == 0 && self.wait < START_WAIT {
             return cx.is_overdue(&mut self.start_deadline, START_WAIT);
+        }
+        // A reader that takes longer holds up the others' records only once.
+        if last_opened.is_some_and(|time| !cx.is_overdue(&mut Some(time + START_WAIT), Duration::ZERO)) {
+            return false;
         }
         bytes >= *self.bytes.start()
             || (bytes > 0 && session.is_congested)
@@ -114,15 +121,17 @@ impl Call for Fetch {
         let (bytes_max, mut taken) = (*self.bytes.end(), 0);
         let mut serve = |wanted: &Wanted| {
             let reader = session.reader(wanted.reader.clone()?, cx)?;
-            let outcome = match reader.located() {
-                Poll::Pending => Ok((Vec::new(), -1)),
-                Poll::Ready(located) => located.and_then(|_| {
-                    let room = wanted.bytes_max.min(bytes_max.saturating_sub(taken));
-                    let batches = reader.fetch(wanted.index, room, taken == 0, cx)?;
-                    taken += batches.len();
-                    Ok((batches, reader.end(cx).map_or(-1, |(end, _)| end.cast_signed())))
-                }),
-            };
+            // It stays open for the next fetch.
+            let Poll::Ready(located) = reader.located() else { return Err(Fault::elsewhere()) };
+            let outcome = located.and_then(|located| {
+                let room = wanted.bytes_max.min(bytes_max.saturating_sub(taken));
+                let out = reader.fetch(wanted.index, room, taken == 0, cx)?;
+                taken += out.size();
+                // That client skips an answer whose end is where it has asked. No record lies beyond that, so it is true.
+                let hides_gap = out.is_only_a_gap() && self.head.version <= LAST_VERSION_OF_KAFKA_GO;
+                let end = if hides_gap { wanted.index } else { reader.end(cx).unwrap_or(located.end) };
+                Ok((out.finish(), end.cast_signed()))
+            });
             if let (Err(fault), Ok(id)) = (&outcome, &wanted.reader) {
                 cx.report(fault);
                 session.close_reader(*id, cx);

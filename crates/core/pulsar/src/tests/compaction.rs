@@ -149,6 +149,37 @@ fn a_parked_truck_keeps_its_position_and_its_id() {
 }
 
 #[test]
+fn a_key_in_base64_is_not_its_namesake_and_only_a_null_of_kafkas_deletes() {
+    let mut rig = Rig::new();
+    rig.shared.level = ledger::Level::TWO;
+    rig.produce(FILLER, producer("depot"));
+    let quirks = topics::ClientQuirks { goes_by_index: true, ..Default::default() };
+    rig.shared.connections.on_connected(A, "", quirks);
+    rig.produce(A, producer("kafka"));
+    let mut batch = Vec::new();
+    let messages =
+        [("/wAB", true, Some("1")), ("/wAB", false, Some("2")), ("e", false, Some("")), ("n", false, None)];
+    for (key, is_key_base64, value) in messages {
+        let (key, value) = (Some(key.as_bytes()), value.map(str::as_bytes));
+        message::Part { key, is_key_base64, value, ..Default::default() }.append_to(&[], &mut batch);
+    }
+    let series = message::Series::default().to_bytes();
+    let metadata = Metadata {
+        producer_name: "kafka",
+        batch_size: Some(4),
+        series_bytes: Some(&series),
+        ..Metadata::default()
+    };
+    rig.tell(
+        A,
+        Frame { command: SendMessage::default().into(), body: Some(Body::compose(&metadata, &batch)) },
+    );
+    rig.settle();
+    compact(&mut rig);
+    assert_eq!(view(&mut rig), ["/wAB1", "/wAB2", "e"]);
+}
+
+#[test]
 fn a_table_whose_keys_are_all_deleted_has_no_last_message() {
     let mut rig = Rig::new();
     write(&mut rig, "a1,b1 a,b");

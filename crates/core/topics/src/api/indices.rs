@@ -42,6 +42,8 @@ pub struct Progress {
     pub has_all: bool,
     /// The same, leaving out what lies behind an open transaction.
     pub has_all_readable: bool,
+    /// The entries before this offset have been acked, or have expired.
+    pub wanted_from: u64,
 }
 
 /// How the entries of a topic are indexed. That never changes, unless a loss is accepted.
@@ -86,3 +88,7 @@ pub enum Unplaced {
     /// The namespace has no memory for another producer.
     NoRoom,
 }
+
+/// A search by time is sure to find a message only if its time is no further ahead when it is sent. That leaves a day for
+/// the clocks of later owners.
+pub const SEARCHED_MILLIS_AHEAD_MAX: u64 = crate::entries::AHEAD_MILLIS_MAX - 24 * 3600 * 1000;

@@ -3,6 +3,7 @@
 use ledger::{Payload, WallTime};
 use message::{Batched, Body, Metadata};
 
+use super::keys::Key;
 use crate::api::ClientQuirks;
 use crate::entries::metadata_of;
 use crate::shelf::Row;
@@ -52,7 +53,7 @@ impl Draft {
         row: Row,
         ledger: &SavedLedger,
         is_old: bool,
-        mut is_newest: impl FnMut(u32, &[u8]) -> bool,
+        mut is_newest: impl FnMut(u32, Key) -> bool,
     ) {
         let metadata = metadata_of(&row.body);
         let keeps_tombstones =
@@ -62,7 +63,7 @@ impl Draft {
             (_, Some(size)) if metadata.chunk.is_none() => size as usize,
             _ => {
                 let is_deletion = || metadata.chunk.is_none() && row.body.is_tombstone(&metadata);
-                if metadata.partition_key.is_some_and(|key| is_newest(0, key)) {
+                if Key::of(&metadata).is_some_and(|key| is_newest(0, key)) {
                     if keeps_tombstones || !is_deletion() {
                         self.add(row, ledger);
                     } else {
@@ -87,10 +88,10 @@ impl Draft {
         };
         let (mut indexes, mut survivors) = (Vec::new(), Vec::new());
         for &(index, message) in &candidates {
-            if !message.key.is_some_and(|key| is_newest(index, key)) {
+            if !Key::of_batched(&message).is_some_and(|key| is_newest(index, key)) {
                 continue;
             }
-            if keeps_tombstones || !message.value.is_empty() {
+            if keeps_tombstones || !message.is_tombstone(&metadata) {
                 indexes.push(index);
                 survivors.push(message);
             } else {

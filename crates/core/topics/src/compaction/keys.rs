@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use message::{Batched, Metadata};
 use rustc_hash::FxBuildHasher;
 use siphasher::sip128::SipHasher13;
 
@@ -12,6 +13,24 @@ use siphasher::sip128::SipHasher13;
 const KEYS_PER_PART: usize = 7000;
 
 type KeyHash = [u32; 4];
+
+/// A message's key. One that stands for other bytes in Base64 is not the key that has the same text.
+#[derive(Clone, Copy, Debug)]
+pub struct Key<'a> {
+    text: &'a [u8],
+    is_base64: bool,
+}
+
+impl<'a> Key<'a> {
+    /// That of a message which is in no batch.
+    pub fn of(metadata: &Metadata<'a>) -> Option<Self> {
+        Some(Self { text: metadata.partition_key?, is_base64: metadata.partition_key_is_base64 })
+    }
+
+    pub fn of_batched(message: &Batched<'a>) -> Option<Self> {
+        Some(Self { text: message.key?, is_base64: message.is_key_base64 })
+    }
+}
 
 /// The numbers of a key's messages.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +82,7 @@ impl Keys {
     }
 
     /// Counts the next message, which is stored in about so many `bytes`.
-    pub fn push(&mut self, key: Option<&[u8]>, is_tombstone: bool, bytes: u32) {
+    pub fn push(&mut self, key: Option<Key>, is_tombstone: bool, bytes: u32) {
         let number = self.push_unkeyed(key.is_some(), bytes);
         let Some((part, hash)) = key.map(|key| self.hash(key)) else { return };
         let seen =
@@ -102,18 +121,18 @@ impl Keys {
         self.is_newest[number as usize / 64] >> (number % 64) & 1 == 1
     }
 
-    pub fn contains(&self, key: &[u8]) -> bool {
+    pub fn contains(&self, key: Key) -> bool {
         let (part, hash) = self.hash(key);
         self.parts[part].contains_key(&hash)
     }
 
-    pub fn was_deleted(&self, key: &[u8]) -> bool {
+    pub fn was_deleted(&self, key: Key) -> bool {
         let (part, hash) = self.hash(key);
         self.parts[part].get(&hash).is_some_and(|seen| seen.first == DELETED)
     }
 
-    fn hash(&self, key: &[u8]) -> (usize, KeyHash) {
-        let hash = self.hasher.hash(key).as_u128();
+    fn hash(&self, key: Key) -> (usize, KeyHash) {
+        let hash = self.hasher.hash(key.text).as_u128() ^ u128::from(key.is_base64) << 127;
         (hash as usize & (self.parts.len() - 1), [0, 32, 64, 96].map(|shift| (hash >> shift) as u32))
     }
 }

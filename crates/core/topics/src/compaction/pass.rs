@@ -280,7 +280,7 @@ impl Pass {
             let stand_in = is_scattered.then(|| saved(round.chain.stand_in(offset)));
             RowForm::EarlyChunk { id: saved(round.chain.id(place)), stand_in }
         };
-        let is_newest = |index, _: &[u8]| self.survey.keys.is_newest(numbers.start + index);
+        let is_newest = |index, _: super::keys::Key| self.survey.keys.is_newest(numbers.start + index);
         self.draft.sift(Row { offset, form, body }, &round.chain.ledger_up_to(offset), false, is_newest);
         Some(numbers.len() / 2 + bytes / BYTES_PER_STEP)
     }

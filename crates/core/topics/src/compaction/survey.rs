@@ -6,7 +6,7 @@ use std::ops::Range;
 use message::Batched;
 use probe::Bug;
 
-use super::keys::Keys;
+use super::keys::{Key, Keys};
 use crate::deduplication::Piece;
 use crate::entries::{CachedEntry, Offset, metadata_of};
 
@@ -105,11 +105,11 @@ impl Survey {
                 self.chunked_weight += KEYS_PER_CHUNKED + places.len();
                 let early_bytes = self.chunk_bytes.saturating_mul(places.len() as u32);
                 self.chunked.insert(offset, places);
-                self.keys.push(metadata.partition_key, false, early_bytes.saturating_add(bytes));
+                self.keys.push(Key::of(&metadata), false, early_bytes.saturating_add(bytes));
             }
         } else if offset >= self.start {
             let Some(size) = metadata.batch_size else {
-                return self.keys.push(metadata.partition_key, entry.body.is_tombstone(&metadata), bytes);
+                return self.keys.push(Key::of(&metadata), entry.body.is_tombstone(&metadata), bytes);
             };
             let batch = entry.body.fully_uncompressed(&metadata);
             let Some(messages) = batch.as_ref().and_then(|batch| Batched::all_of(batch, size as usize))
@@ -123,8 +123,8 @@ impl Survey {
             let total: u64 = messages.iter().map(weight).sum();
             for message in &messages {
                 let share = (u64::from(bytes) * weight(message)).div_ceil(total) as u32;
-                let key = if has_one_key { messages[0].key } else { message.key };
-                self.keys.push(key, message.value.is_empty(), share);
+                let key = Key::of_batched(if has_one_key { &messages[0] } else { message });
+                self.keys.push(key, message.is_tombstone(&metadata), share);
             }
         }
     }

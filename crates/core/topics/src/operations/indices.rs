@@ -152,5 +152,6 @@ pub fn progress(shard: &Shard, handle: Handle, shared: &Shared) -> Option<Progre
     let subscription = topic.subscriptions.iter().find(|each| each.id == id)?;
     let has_all = subscription.has_sent_all_before(topic.entries.chain.stored_end());
     let has_all_readable = subscription.has_sent_all_before(topic.entries.chain.readable_end());
-    Some(Progress { end: topic.entries.indices.as_ref()?.end(), has_all, has_all_readable })
+    let (end, wanted_from) = (topic.entries.indices.as_ref()?.end(), subscription.cursor.floor());
+    Some(Progress { end, has_all, has_all_readable, wanted_from })
 }

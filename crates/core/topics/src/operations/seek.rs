@@ -151,6 +151,8 @@ pub fn finish_search(
             cx.events.emit(address, Event::Located(request_id, located))
         }
         Some((Seeker::Deleter(address, request_id), located)) => {
+            // Its own reader must not hold what has come since it attached.
+            shard.table.subscription(key).0.rewind(offset);
             let event = match super::retention::delete_before(shard, key.ledger, offset, cx) {
                 Ok(()) => Event::Located(request_id, located),
                 Err(refusal) => Event::Refused(request_id, refusal),
