@@ -1,6 +1,6 @@
 # Offsets for Kafka's clients
 
-**Verdict: a topic that has Kafka's clients writes an index into each entry, and the count leaps to a new era wherever message IDs leap. It stands.**
+**Verdict: every new topic writes an index into each entry. Where messages may have been lost, the count leaps by what can have been given out in the time that is unaccounted for. It stands.**
 
 ## The problem
 
@@ -19,21 +19,46 @@ The first three were tried with stock clients, behind a proxy that gave a real K
 | Consecutive, written into each entry | Everything works. **Chosen.** |
 | Consecutive, from milestones in the state ledger | Not built. A reader would count on from a milestone, but it is never sent aborted entries, and one lost entry would shift all that follow it. The state would also grow with the backlog. |
 
-Writing an index copies the entry and checksums it twice, so a topic does that only from its first Kafka client on, or from its
-creation where the brokers serve Kafka's protocol. Any other topic pays two tests of a pointer for each entry.
+Writing an index copies the entry, so at first a topic did that only from its first Kafka client on. Its earlier entries then had a
+million offsets each, [which real clients cannot bear](bugs/kafkas-offsets-were-too-sparse.md). So it is now the default.
 
 ## What the first design got wrong
 
 - **An entry without an index was to have `offset << 20`, and a count that a loss had destroyed was to go on from there.** A salvage
-  numbers a chain from its oldest surviving ledger, so offsets can fall, and an index would have named a second message. Instead the
-  top bits of an index are an *era*, which comes from the generation's number. Accepted losses and restores raise that number by
-  different amounts, so they never share an era. A salvaged topic counts all its entries anew, in the new era. Its readers then get
-  them again, just as its subscriptions do.
+  numbers a chain from its oldest surviving ledger, so offsets can fall, and an index would have named a second message. Instead a
+  salvaged topic counts all its entries anew, beyond a [leap](#how-far-the-count-leaps). Its readers then get them again, just as its
+  subscriptions do.
 - **An index below the topic's start was to be out of range**, as in Kafka. But aborted messages leave gaps, and retention takes them
   as soon as they are passed. A reader that had missed nothing would have been sent to the end, which is the default of Kafka's
   clients, and would have skipped messages. So such a reader goes on at the oldest message that is kept.
 - **Each chunk was to take an index.** An early chunk takes none, so large messages leave no gaps either.
 - **The index was to be recognised by its last bytes**, as a mark is. A key can end in any bytes, so the field is parsed.
+
+## How far the count leaps
+
+What was given out in a lost history is not known, so a leap needs a bound on it.
+
+| Bound | Verdict |
+|---|---|
+| The top bits of an index come from the generation's number, so each leap is 2⁵² or more | It was so at first. It needs no record and no clock, but offsets pass 2⁵³ at the first restore. |
+| A topic reserves indices in its state before it uses them | A restore undoes the later reservations too. |
+| A multiple of the topic's own rate so far | It is a guess, and a burst would give an offset out twice. |
+| A fixed pace, times the time since the state was last written | **Chosen.** The pace is 2²³ a second, and a producer is held up if its topic would pass that. |
+
+Leaps then add up to no more than the pace times the cluster's age, which stays below 2⁵³ for thirty years. Two restores from one
+backup do not collide either, since the later one leaps further than the earlier history can have come.
+
+A shard's state records its *era* and the sum of its leaps, and each topic how much of that sum it has taken in. So no topic need be
+written at a leap. The era changes at the shard's own accepted losses, at a restore, at a roll call that ends without its nodes, and
+when a storage node comes to a roll call on copied files. The generations' numbers also leap at a rebuild of etcd, and with the clock
+at cold starts. The roll call's record counts those leaps as idle if nothing can be lost, so the count goes on without a gap.
+
+Where no state is left, as at a salvage, the count goes on from the pace times the time since 2026, or from well beyond the highest
+index in what can still be read. A shard that an earlier build has taken to 2⁵² or beyond stays there.
+
+**What is left.** A shard that has been idle for long leaps by all of that time, although a restore point would prove more. A salvaged
+topic's entries are spaced, although they may carry their indices. A file system's image is not recognised as a copy. A leap at every
+cold start would cover that, and would give every cluster that is switched off at night a gap of 10¹¹ each morning.
 
 ## What it endangers
 

@@ -15,6 +15,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A backlog never got through a slow link](a-backlog-never-uploaded.md)
 - [A batch of Kafka's that had overtaken another was called out of order](a-batch-that-overtook-was-called-out-of-order.md)
 - [A batch that another consumer had begun was never acked](a-begun-batch-was-never-acked.md)
+- [A batch without records sent kafka-go back to offset 1](an-empty-batch-rewound-kafka-go.md)
 - [A batched message came again just after its ack had committed](a-message-followed-its-committed-ack.md)
 - [A blank cluster took messages in the place of a lost one](blank-cluster-before-a-rebuild.md)
 - [A broker kept a backlog that it could not read](backlog-behind-a-partition.md)
@@ -114,6 +115,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A feed's latest lay before an acknowledged message](a-feeds-latest-lay-before-a-receipt.md)
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
 - [A fenced Go producer forgot its open batch](go-forgot-its-open-batch.md)
+- [A fetch told a partition's end as -1](a-fetch-told-the-end-as-minus-one.md)
 - [A few bytes of Kafka's batches bought seconds of a lane's time](a-few-bytes-of-kafkas-batches-bought-seconds.md)
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
 - [A forgotten Kafka producer could not go on](a-forgotten-kafka-producer-cannot-go-on.md)
@@ -472,6 +474,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Chunks that a takeover replayed held their ledger past its retention](replayed-chunks-held-their-ledger.md)
 - [Closing one connection stopped a lane for seconds](consumers-left-one-by-one.md)
 - [Commands changed what they were not told to](commands-changed-what-they-were-not-told-to.md)
+- [Compaction misread the keys and values of Kafka's records](compaction-misread-kafkas-records.md)
 - [Compactions, acks and a third seat used up the reserve, and then nothing could be freed](the-reserve-was-eaten.md)
 - [Consumers catching up ran storage nodes out of memory](catch-up-exhausts-a-node.md)
 - [Consumers lost chunked messages, because chunks were delivered one by one](chunks-delivered-one-by-one.md)
@@ -551,6 +554,11 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
+- [Kafka's offsets repeated after a restore of all disks](offsets-repeated-after-a-restore-of-disks.md)
+- [Kafka's offsets were too sparse for real clients](kafkas-offsets-were-too-sparse.md)
+- [Kafka's reader took every entry for one step and one answer](kafkas-reader-took-an-entry-for-one-step.md)
+- [Kafka's readers kept records that they should have let go](kafkas-readers-kept-what-they-should-not.md)
+- [Kafka's search by time missed a record that was far ahead](a-search-by-time-missed-a-record-far-ahead.md)
 - [Kafka's settings and a topic's retention disagreed](kafkas-settings-and-the-retention-disagreed.md)
 - [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)

@@ -56,7 +56,7 @@ pub fn is_request(bytes: &[u8]) -> bool {
             (key > 0 || version <= 8) && (key, high, middle, low) != (0, 0, 0, version + 4)
         }
         // Only a produce is that large.
-        [1..=6, _, _, _, 0, 0, 0, ..=8, ..] => true,
+        [1..=6, _, _, _, 0, 0, 0, 0..=8, ..] => true,
         _ => false,
     }
 }

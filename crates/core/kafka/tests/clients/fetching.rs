@@ -146,7 +146,7 @@ fn a_batch_that_cannot_be_opened_is_one_record_and_stops_nobody() {
     offset_at(&mut rig, &mut caller, -1);
     let packed = Metadata { compression: message::LZ4, uncompressed_size: 1 << 20, ..Metadata::default() };
     for _ in 0..2 {
-        send_with_pulsar(&mut rig, Metadata { batch_size: Some(200), ..packed }, &[0xff; 20_000]);
+        send_with_pulsar(&mut rig, Metadata { batch_size: Some(200), ..packed }, &[b'x'; 20_000]);
     }
     caller.ask(&mut rig, &batch(7, 0..1));
     assert_eq!(read_all(&mut rig, &mut caller, 401), [[(0, 20_000)], [(200, 20_000)], [(400, 1)]]);

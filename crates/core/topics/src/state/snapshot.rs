@@ -12,7 +12,7 @@ use super::saved::Records;
 use super::write;
 use crate::api::devices::SessionName;
 use crate::ledger_list::LedgerList;
-use crate::stored::{EntriesRecord, Record};
+use crate::stored::Record;
 use crate::topic::Table;
 
 /// How far a snapshot has come.
@@ -91,9 +91,7 @@ impl Snapshot {
                     write::progress(&mut table[self.reached], &mut unwanted);
                     table[self.reached].tidy_sizes(None);
                     write::all(&mut table[self.reached], room, out);
-                    if let Some(leaps) = table.leaps.filter(|_| self.reached == LedgerId::FIRST_TOPIC) {
-                        Record::Entries(EntriesRecord::Leaps(leaps)).write(self.reached, out);
-                    }
+                    write::leaps(table.leaps, self.reached, out);
                     self.last_session = write::sessions(&table[self.reached], None, full, out);
                 }
             }

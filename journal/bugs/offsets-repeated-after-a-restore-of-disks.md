@@ -1,0 +1,15 @@
+# Kafka's offsets repeated after a restore of all disks
+
+**Found by** a model tester, at `1ecf8a5c`.
+
+**How it showed.** Every node was stopped, and every `data_dir` was put back from a copy. The offsets 100 to 199 were given out twice, and a consumer that had kept its offset 200 missed 100 new records.
+
+**Cause.** A cold start raises the generations' numbers by the seconds that have passed, which keeps message IDs apart. Offsets leapt only at the far larger skips of a loss or of a restore from a bucket.
+
+**Fix.** A storage node already notices that its files are a copy. If it comes to a roll call so, it now counts that in the roll call's record. That begins [an era](../kafka-offsets.md#how-far-the-count-leaps), and every topic's count leaps.
+
+**What is left.** An image of a file system is not noticed, which the manual says, with the step that makes up for it.
+
+**Cost.** Offsets also leap if one node is moved to a new disk while the whole cluster is stopped.
+
+**Test.** `a_copy_at_a_cold_start_begins_an_era_and_the_start_itself_does_not`.
