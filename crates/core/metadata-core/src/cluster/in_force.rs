@@ -50,6 +50,12 @@ pub async fn level(store: &impl Store) -> Result<Level, Error> {
     Ok(store.get(key::LEVEL.into()).await?.map_or(Level::ONE, |level| level.value))
 }
 
+/// Whether no node can be of the first level any more. Unlike the [`level`], this can be asked during a roll call.
+pub(crate) async fn bars_first_level(store: &impl Store) -> Result<bool, Error> {
+    let in_force = store.get::<FormatsInForce>(key::FORMATS.into()).await?;
+    Ok(in_force.is_some_and(|in_force| in_force.value.0.contains_key(FLOOR)))
+}
+
 /// Fails unless this build can work with the cluster's other nodes, and with what they have written.
 pub async fn check(store: &impl Store) -> Result<(), Error> {
     let outcome = match store.get::<FormatsInForce>(key::FORMATS.into()).await? {

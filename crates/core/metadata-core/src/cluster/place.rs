@@ -3,7 +3,7 @@
 use ledger::catalogue_copy::Catalogue;
 use ledger::rebuild::Overview;
 use ledger::roll_call::RollCall;
-use ledger::{DiskId, Level, Versioned, WallTime};
+use ledger::{DiskId, Versioned, WallTime};
 
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, copy, in_force, key, roll_call};
@@ -16,7 +16,7 @@ pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Er
         if is_copy && !roll_call::present(store).await?.is_over {
             txn.then.push(Op::put(key::PUT_BACK.into(), &place));
             // Any node's disk may be as old as this one, and then no roll call would notice.
-            if in_force::level(store).await? > Level::ONE
+            if in_force::bars_first_level(store).await?
                 && let Some(Versioned { value: call, revision }) =
                     store.get::<RollCall>(key::ROLL_CALL.into()).await?
             {
@@ -83,7 +83,7 @@ mod tests {
             shards: 1,
             replication: Default::default(),
         });
-        store.apply(Txn::of([Op::put(key::LEVEL.into(), &Level::TWO)]));
+        store.apply(Txn::of([in_force::record(ledger::Level::TWO)]));
         let mut year = 56;
         let eras = [5, 5, 5, 5, 5, 6].map(|place| {
             year += 1;

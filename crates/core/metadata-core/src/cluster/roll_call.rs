@@ -11,8 +11,7 @@ use ledger::catalogue_copy::Version;
 use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
 use ledger::{
-    ClusterSettings, GenerationId, Key, Level, NodeName, Pledge, Revision, RollCallId, StorageRecord,
-    WallTime,
+    ClusterSettings, GenerationId, Key, NodeName, Pledge, Revision, RollCallId, StorageRecord, WallTime,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,8 +96,7 @@ pub async fn begin(
         if !is_new && call.first_free_number.may_skip() {
             let earlier = call.first_free_number;
             call.first_free_number = GenerationId(earlier.0 + leap).usable();
-            if call.first_free_number.leaps() > earlier.leaps() && in_force::level(store).await? > Level::ONE
-            {
+            if call.first_free_number.leaps() > earlier.leaps() && in_force::bars_first_level(store).await? {
                 call.excuse_leaps_since(earlier);
             }
         }

@@ -53,7 +53,7 @@ pub fn check_snapshot(snapshot: &[u8], table: &mut Table) {
         .wrap_in(snapshot, &mut bytes::BytesMut::new());
     let (mut replay, mut steps) = (Replay::new(0, 0, false), usize::MAX);
     assert_eq!(replay.advance(&[(0, entry)].into(), &mut steps), Ok(true), "a snapshot can be loaded");
-    let mut again = Vec::new();
+    let (mut again, leaps) = (Vec::new(), replay.table.leaps);
     for ledger in table.ledgers() {
         let (own, copy) = (&mut table[ledger], &mut replay.table[ledger]);
         let chain = &own.entries.chain;
@@ -68,6 +68,7 @@ pub fn check_snapshot(snapshot: &[u8], table: &mut Table) {
         // A successor gets the rest of the chain from the generations' records.
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
         write::all(copy, usize::MAX, &mut again);
+        write::leaps(leaps, ledger, &mut again);
         write::sessions(copy, None, usize::MAX, &mut again);
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
     }

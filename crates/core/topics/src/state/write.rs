@@ -2,12 +2,13 @@
 //!
 //! [`each_part`] is the only list of its [`Saved`] parts, so no part can be in the commits and be missing from the snapshots.
 
+use ledger::LedgerId;
 use records::intents::IntentId;
 
 use super::parts::{Acks, Anchor, Checkpoint, Count, Delays, Drops, Founding, InUse, Labels, Learnt, Quirks};
 use super::saved::{Records, Saved};
 use crate::api::devices::SessionName;
-use crate::stored::{DeviceRecord, EntriesRecord, FeedRecord, Record};
+use crate::stored::{DeviceRecord, EntriesRecord, FeedRecord, Leaps, Record};
 use crate::topic::{Intake, Life, Topic};
 
 /// Something that is done with each part. A closure would not do, since the parts' types differ.
@@ -93,6 +94,13 @@ pub(super) fn sessions(
         if out.len() >= full {
             return rest.peek().map(|_| name.clone());
         }
+    }
+}
+
+/// Writes a shard's leaps, if the topic that has just been written is its first.
+pub(super) fn leaps(leaps: Option<Leaps>, written: LedgerId, out: &mut Vec<u8>) {
+    if let Some(leaps) = leaps.filter(|_| written == LedgerId::FIRST_TOPIC) {
+        Record::Entries(EntriesRecord::Leaps(leaps)).write(written, out);
     }
 }
 
