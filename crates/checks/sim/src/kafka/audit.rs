@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::check::ensure;
 
+/// The shortest leap of the offsets. No run has a thousandth as many records.
+const LEAP_MIN: i64 = 10 << 23;
+
 /// A record by its producer, and that one's number for it.
 pub type Scan = (usize, i32);
 
@@ -47,10 +50,10 @@ impl Audit {
     }
 
     /// A consumer has been led from one offset to another without a record. Retention may have taken what lies before
-    /// `released`. Otherwise offsets leap only to a new era, as after a rebuild.
+    /// `released`. Otherwise offsets leap only where something may be lost, as after a roll call without its nodes.
     pub fn check_gap(&self, gap: std::ops::Range<i64>, released: i64) {
         let held = gap.start.max(released).min(gap.end)..gap.end;
-        let is_leap = gap.start >> 52 != gap.end >> 52 && self.by_offset.range(held.clone()).next().is_none();
+        let is_leap = gap.end - gap.start >= LEAP_MIN && self.by_offset.range(held.clone()).next().is_none();
         ensure!(held.is_empty() || is_leap, NeverLost, "a consumer is led over the offsets {held:?}");
     }
 }
