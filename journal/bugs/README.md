@@ -558,7 +558,6 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Kafka's offsets were too sparse for real clients](kafkas-offsets-were-too-sparse.md)
 - [Kafka's reader took every entry for one step and one answer](kafkas-reader-took-an-entry-for-one-step.md)
 - [Kafka's readers kept records that they should have let go](kafkas-readers-kept-what-they-should-not.md)
-- [Kafka's search by time missed a record that was far ahead](a-search-by-time-missed-a-record-far-ahead.md)
 - [Kafka's settings and a topic's retention disagreed](kafkas-settings-and-the-retention-disagreed.md)
 - [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)

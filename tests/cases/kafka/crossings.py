@@ -62,7 +62,7 @@ def write_with_pulsar(client, topic):
 
 def pulsar_history_is_read(folder):
     """Offsets are far apart before a topic's first such client, and consecutive from then on."""
-    with depot(folder) as cluster:
+    with depot(folder, 1, "broker:kafka=false") as cluster:
         client = stock_client(cluster.url)
         payloads = write_with_pulsar(client, "scans")
         early = [record.offset() for record in read(cluster, "scans")]

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kafka_protocol::messages::produce_response::TopicProduceResponse;
-use kafka_protocol::ResponseError as Code;
 use lane::ClientId;
 use ledger::ClusterId;
 use records::catalogue::Answer;
 use security::Right;
 use smol_str::SmolStr;
-use topics::{Attachment, SEARCHED_MILLIS_AHEAD_MAX, Target};
+use topics::{Attachment, Target};
 
 use crate::batches::Incoming;
 use crate::context::{Cx, Order};
@@ -165,10 +164,6 @@ impl Session {
 
     /// Sends a batch, and returns the ticket under which its outcome will come.
     pub fn produce(&mut self, partition: &Partition, batch: Incoming, cx: &mut Cx) -> Result<u64, Fault> {
-        if batch.time().0.saturating_sub(cx.lane.now().wall.0) > SEARCHED_MILLIS_AHEAD_MAX {
-            let reason = "a record's time is over 29 days ahead, where a search by time would miss it";
-            return Err(Fault::new(Code::InvalidTimestamp, reason));
-        }
         if !self.publisher_ids.contains_key(partition) {
             let topic = partition_named(self.login.namespace(), &partition.0, partition.1, cx.lane)?;
             self.login.require(&topic, &[Right::Produce], cx)?;

@@ -70,9 +70,8 @@ pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ClientQuirks, ConsumerOptions,
     ConsumerStats, Counting, Delivery, DropReason, Drops, EntryPart, Event, Events, Handle, InTransaction,
     Labels, LastId, Located, Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Progress,
-    Rate, Redeliver, Refusal, RefusalKind, Request, Role, SEARCHED_MILLIS_AHEAD_MAX, Scale, SeekTarget,
-    SendId, StartAt, SubscriptionKind, Target, Unplaced, Weight, admin, census, devices, groups,
-    transactions,
+    Rate, Redeliver, Refusal, RefusalKind, Request, Role, Scale, SeekTarget, SendId, StartAt,
+    SubscriptionKind, Target, Unplaced, Weight, admin, census, devices, groups, transactions,
 };
 pub use self::connections::Connections;
 pub use self::entries::{has_tag, is_stand_in, position_of};

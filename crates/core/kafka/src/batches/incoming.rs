@@ -104,11 +104,6 @@ impl Incoming {
         self.payload.len()
     }
 
-    /// The latest of its records' times.
-    pub fn time(&self) -> WallTime {
-        WallTime(self.time.unwrap_or(0))
-    }
-
     /// Whether its resends can be recognised.
     pub fn is_idempotent(&self) -> bool {
         self.numbers.is_some()

@@ -222,21 +222,6 @@ fn a_gap_gets_a_batch_of_its_own_only_if_no_record_comes_before_it() {
 }
 
 #[test]
-fn a_record_that_a_search_by_time_would_miss_is_refused() {
-    let (mut rig, mut caller) = begin();
-    let codes = [20, 40].map(|days| {
-        let mut batch = kafka::batch(-1, 0, [Bytes::from("plan")]).to_vec();
-        batch[27..35].copy_from_slice(&(rig.now.wall.0 + days * 86_400_000).to_be_bytes());
-        let checksum = crc32c::crc32c(&batch[21..]);
-        batch[17..21].copy_from_slice(&checksum.to_be_bytes());
-        receipt(caller.ask(&mut rig, &kafka::produce(TOPIC, batch.into()))).0
-    });
-    assert_eq!(codes, [0, Code::InvalidTimestamp.code()]);
-    let tomorrow = rig.now.wall.0 as i64 + 86_400_000;
-    assert_eq!(offset_at(&mut rig, &mut caller, tomorrow), 0);
-}
-
-#[test]
 fn a_deletion_up_to_the_end_is_not_held_up_by_its_own_reader() {
     let (mut rig, mut producer) = begin();
     producer.ask(&mut rig, &batch(7, 0..2));

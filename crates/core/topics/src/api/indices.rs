@@ -88,7 +88,3 @@ pub enum Unplaced {
     /// The namespace has no memory for another producer.
     NoRoom,
 }
-
-/// A search by time is sure to find a message only if its time is no further ahead when it is sent. That leaves a day for
-/// the clocks of later owners.
-pub const SEARCHED_MILLIS_AHEAD_MAX: u64 = crate::entries::AHEAD_MILLIS_MAX - 24 * 3600 * 1000;

@@ -28,7 +28,7 @@ pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAt
 pub use self::flow::{Flow, Rate, per_second};
 pub use self::former_names::FormerNames;
 pub(crate) use self::indices::BATCH_BITS;
-pub use self::indices::{Located, Progress, SEARCHED_MILLIS_AHEAD_MAX, Scale, Target, Unplaced};
+pub use self::indices::{Located, Progress, Scale, Target, Unplaced};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{

@@ -34,7 +34,7 @@ pub use self::links::Link;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
 pub use self::sequences::{Judgement, PRODUCER_BYTES};
-pub use self::timeline::{AHEAD_MILLIS_MAX, Candidates, Timeline};
+pub use self::timeline::{Candidates, Timeline};
 pub use self::window::{CachedEntry, Summary, Window, body_of, is_vacancy, metadata_of, vacancy};
 
 /// What a topic knows of its entries. An entry that is not confirmed yet is in none of these.

@@ -23,7 +23,7 @@ const FINEST_MILLIS: u64 = 250;
 const AGE_DIVISOR: u64 = 8;
 /// A publish time that is further ahead of the broker's clock is a mistake, such as a wrong unit. Were it believed,
 /// every later seek by time would go back to that message.
-pub const AHEAD_MILLIS_MAX: u64 = 30 * 24 * 3600 * 1000;
+const AHEAD_MILLIS_MAX: u64 = 30 * 24 * 3600 * 1000;
 
 /// So few spans are not worth packing.
 const FEW_SPANS: usize = if probe::ENABLED { 3 } else { 16 };
