@@ -121,6 +121,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A forgotten Kafka producer could not go on](a-forgotten-kafka-producer-cannot-go-on.md)
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
+- [A gateway's relay could drop a goodbye](a-relay-could-drop-a-goodbye.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
 - [A Go producer's return timed out, and a later send was stored ahead of a refused one](a-timed-out-return-let-a-straggler-pass.md)
 - [A grant on a topic reached too far, and lasted too long](a-grant-reached-too-far.md)

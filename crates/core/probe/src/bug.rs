@@ -712,16 +712,10 @@ pub enum Bug {
     #[strum(props(needs = "devices"))]
     MoveSettlesQueue,
     /// An edge takes a delivery in flight for one of the topic that has its link's index now.
-    #[strum(props(
-        needs = "devices",
-        caught_by = "a_late_ack_takes_no_message_of_the_next_topic_in_its_place"
-    ))]
+    #[strum(props(needs = "devices"))]
     DeliveryKnownByIndex,
     /// An edge sends a message again that its device has acked.
-    #[strum(props(
-        needs = "devices",
-        caught_by = "an_ack_that_is_lost_with_its_run_brings_no_message_again"
-    ))]
+    #[strum(props(needs = "devices"))]
     EdgeForgetsAcks,
     /// While a snapshot copies a home, it leaves out the changes to the sessions that it has copied.
     #[strum(props(needs = "devices", caught_by = "sessions_that_change_during_a_snapshot_are_all_saved"))]

@@ -1,6 +1,7 @@
 //! Relaying the callers whom the kernel has not forwarded.
 //!
 //! A relay holds one buffer for each direction, and reads no more until that is written, so TCP pushes back on the sender.
+//! When one side has gone, what it has sent is still passed on. That may be a device's goodbye, or a consumer's last acks.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,16 +10,18 @@ use std::time::Duration;
 use std::{future, io, thread};
 
 use control::gateway::Plan;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 const BUFFER_BYTES: usize = 16 << 10;
 const THREADS_MAX: usize = 16;
 /// Long enough for one lost packet.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+/// Once one side has failed, the other has this long to take its last bytes.
+const LAST_BYTES_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// The threads that relay, and what they share.
@@ -72,7 +75,7 @@ impl Relays {
     }
 }
 
-async fn relay(caller: std::net::TcpStream, onward: SocketAddr, announces: bool) -> io::Result<(u64, u64)> {
+async fn relay(caller: std::net::TcpStream, onward: SocketAddr, announces: bool) -> io::Result<()> {
     let mut caller = TcpStream::from_std(caller)?;
     let mut broker = timeout(CONNECT_PATIENCE, TcpStream::connect(onward)).await??;
     caller.set_nodelay(true)?;
@@ -80,5 +83,57 @@ async fn relay(caller: std::net::TcpStream, onward: SocketAddr, announces: bool)
     if announces {
         broker.write_all(&transport::proxy::header(caller.peer_addr()?, caller.local_addr()?)?).await?;
     }
-    tokio::io::copy_bidirectional_with_sizes(&mut caller, &mut broker, BUFFER_BYTES, BUFFER_BYTES).await
+    pass_both_ways(caller.split(), broker.split()).await;
+    Ok(())
+}
+
+async fn pass_both_ways(
+    (from_caller, to_caller): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+    (from_broker, to_broker): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+) {
+    let failure = Notify::new();
+    let both = async {
+        tokio::join!(pass(from_caller, to_broker, &failure), pass(from_broker, to_caller, &failure))
+    };
+    let patience = async {
+        failure.notified().await;
+        sleep(LAST_BYTES_PATIENCE).await
+    };
+    tokio::select! {
+        _ = both => {}
+        () = patience => {}
+    }
+}
+
+/// Passes bytes on until their sender ends. It reads on after a failed write, since to close a socket with unread bytes would
+/// discard what has yet to leave by it.
+async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, failure: &Notify) {
+    let (mut buffer, mut is_heard) = (vec![0; BUFFER_BYTES], true);
+    while let Ok(count @ 1..) = from.read(&mut buffer).await.inspect_err(|_| failure.notify_one()) {
+        is_heard =
+            is_heard && to.write_all(&buffer[..count]).await.inspect_err(|_| failure.notify_one()).is_ok();
+    }
+    to.shutdown().await.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_goodbye_that_waits_for_room_is_passed_on_although_its_sender_can_be_sent_nothing() {
+        let (to_caller, _) = tokio::io::duplex(1);
+        let (to_broker, mut at_broker) = tokio::io::duplex(1);
+        let mut arrived = Vec::new();
+        let relay = pass_both_ways((&b"goodbye"[..], to_caller), (&b"an order"[..], to_broker));
+        tokio::join!(relay, at_broker.read_to_end(&mut arrived)).1.unwrap();
+        assert_eq!(arrived, b"goodbye");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_relay_whose_caller_has_gone_ends_although_its_broker_reads_nothing() {
+        let (to_caller, _) = tokio::io::duplex(1);
+        let (to_broker, _unread) = tokio::io::duplex(1);
+        pass_both_ways((&b"goodbye"[..], to_caller), (&b"an order"[..], to_broker)).await;
+    }
 }

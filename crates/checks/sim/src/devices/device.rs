@@ -43,6 +43,8 @@ pub struct Device {
     fickleness: f64,
     /// Whether it acts as after a rollback, in whose lost history it has released its messages. Level 1 cannot tell that.
     outlives_rollbacks: bool,
+    /// Whether no message may come twice on one connection. Level 1 cannot promise that.
+    forbids_repeats: bool,
     connection: Option<Connection>,
     connections: usize,
     has_session: bool,
@@ -52,6 +54,8 @@ pub struct Device {
     unfinished: VecDeque<Sent>,
     /// The IDs under which it has been sent messages at level 2, until they are released.
     received: BTreeSet<Pid>,
+    /// What its present connection has acked at level 1. A scan that is stored twice comes under two IDs.
+    acked: BTreeSet<(Pid, Report)>,
     /// The scans with which a visitor's next may be numbered.
     expected: (usize, usize),
 }
@@ -78,6 +82,7 @@ impl Device {
             role,
             fickleness: dice.pick(&[0.002, 0.01, 0.04]),
             outlives_rollbacks: scenario.level >= Level::TWO && number == 1,
+            forbids_repeats: scenario.level >= Level::TWO,
             dice,
             brokers: (scenario.brokers, scenario.lanes_max),
             connection: None,
@@ -87,6 +92,7 @@ impl Device {
             scans: 0,
             unfinished: VecDeque::new(),
             received: BTreeSet::new(),
+            acked: BTreeSet::new(),
             expected: (0, 0),
         }
     }
@@ -152,6 +158,7 @@ impl Device {
             pinged_at: env.now(),
         });
         self.connections += 1;
+        self.acked.clear();
         let is_visitor = self.role == Role::Visitor;
         if is_visitor {
             self.is_subscribed = false;
@@ -301,7 +308,11 @@ impl Device {
         let Some(report) = report else { violated!(RightAnswer, "nobody has sent {publish:?}") };
         match publish.qos_pid {
             QosPid::Level0 => violated!(RightAnswer, "{report:?} is delivered at level 0"),
-            QosPid::Level1(pid) => self.send(env, v5::Puback::new_success(pid)),
+            QosPid::Level1(pid) => {
+                let is_new = self.acked.insert((pid, report));
+                ensure!(is_new || !self.forbids_repeats, RightAnswer, "{report:?} comes again after its ack");
+                self.send(env, v5::Puback::new_success(pid))
+            }
             QosPid::Level2(pid) => {
                 self.send(env, v5::Pubrec::new_success(pid));
                 if !self.received.insert(pid) {
