@@ -9,7 +9,10 @@ use super::*;
 
 /// A screen that has been sent one order, and those packets.
 fn screen_with_an_order(filter: &str, order: v5::Publish) -> (Rig, ClientId, Vec<Packet>) {
-    let mut rig = Rig::new(Tuning::default());
+    with_a_screen(Rig::new(Tuning::default()), filter, order)
+}
+
+fn with_a_screen(mut rig: Rig, filter: &str, order: v5::Publish) -> (Rig, ClientId, Vec<Packet>) {
     let screen = connected(&mut rig, "screen", 3600);
     exchange(&mut rig, screen, subscription(filter));
     send(&mut rig, order);
@@ -23,22 +26,31 @@ fn send(rig: &mut Rig, order: v5::Publish) {
     converse(rig, desk, encode(order));
 }
 
+/// The screen's run ends just before it acks its order.
+fn count_repeats(rig: Rig, filter: &str) -> usize {
+    let (mut rig, screen, sent) = with_a_screen(rig, filter, message(1, "orders", 1));
+    // An answer under another key is what a new owner gives.
+    let segment = Segment { first: 0, items: Vec::new(), heard: 0 };
+    let news = EdgeNews::FromTopic(0, TopicNews::Parcels { run: 1, key: 0, segment });
+    let edge = Edge(rig.server.lane.id(), screen.0);
+    post(&mut rig, DeviceNote::ToEdge(edge, news));
+    let later = converse(&mut rig, screen, acks(&sent));
+    rig.input(Input::ClientClosed(screen));
+    payloads(&later).len() + payloads(&resumed(&mut rig, "screen").1).len()
+}
+
 #[test]
 fn an_ack_that_is_lost_with_its_run_brings_no_message_again() {
-    let count_repeats = |filter| {
-        let (mut rig, screen, sent) = screen_with_an_order(filter, message(1, "orders", 1));
-        // An answer under another key is what a new owner gives.
-        let news =
-            TopicNews::Parcels { run: 1, key: 0, segment: Segment { first: 0, items: Vec::new(), heard: 0 } };
-        let edge = Edge(rig.server.lane.id(), screen.0);
-        post(&mut rig, DeviceNote::ToEdge(edge, EdgeNews::FromTopic(0, news)));
-        let later = converse(&mut rig, screen, acks(&sent));
-        rig.input(Input::ClientClosed(screen));
-        payloads(&later).len() + payloads(&resumed(&mut rig, "screen").1).len()
-    };
-    assert_eq!(["orders", "$share/all/orders"].map(count_repeats), [0, 0]);
+    let count = |filter| count_repeats(Rig::new(Tuning::default()), filter);
+    assert_eq!(["orders", "$share/all/orders"].map(count), [0, 0]);
     probe::plant(Some(probe::Bug::EdgeForgetsAcks));
-    assert_eq!(count_repeats("orders"), 1);
+    assert_eq!(count("orders"), 1);
+}
+
+#[test]
+#[should_panic(expected = "the order comes again")]
+fn known_issue_at_the_first_level_an_ack_that_is_lost_brings_no_message_again() {
+    assert_eq!(count_repeats(Rig::at_first_level(Tuning::default()), "orders"), 0, "the order comes again");
 }
 
 #[test]

@@ -496,7 +496,7 @@ fn under_an_id_whose_message_was_deleted_at_the_first_level_the_flag_decides_unt
     }
 }
 
-/// The guest has its history, but the owner that was looking for its digests has gone before it found any.
+/// The guest has saved another count of skips, under an owner that went before it had found any digest.
 #[test]
 fn a_skip_forgets_no_id_of_the_first_level_whose_message_has_yet_to_be_sought() {
     for (trace, bytes, stored) in
@@ -507,10 +507,8 @@ fn a_skip_forgets_no_id_of_the_first_level_whose_message_has_yet_to_be_sought() 
         let mut store = lane.device_store(lane.shard_of(&topic()), &topic()).unwrap();
         let guest = store.number_of("mqtt:truck").unwrap();
         assert!(store.guest(guest).unwrap().awaits_digests());
-        store.change_guest(guest, GuestRecord::History(store.history()));
-        rig.tick(None);
-        rig.config.tuning.topics.retention_interval_millis = 3_600_000;
-        rig.start_cold(true);
+        let earlier = topics::devices::History { skips: store.history().skips + 1, ..store.history() };
+        store.change_guest(guest, GuestRecord::History(earlier));
         let (truck, _) = resumed(&mut rig, "truck");
         exchange(&mut rig, truck, scan("scans", bytes, true));
         assert_eq!(stored_scans(&mut rig), stored, "{trace:?} {bytes}");
