@@ -39,6 +39,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A broker's dead machine held its clients for a minute or more](silent-broker-held-its-clients.md)
 - [A broker's fast clock expired a device's orders](a-fast-clock-expired-a-devices-orders.md)
 - [A broker's restart stranded a compaction's blocks](a-restart-strands-a-compaction.md)
+- [A bucket's outage stalls a producer that only reconnects](a-buckets-outage-stalls-a-returning-producer.md)
+- [A bucket's outage stops backlogs that are on the disks](a-buckets-outage-stops-backlogs-on-the-disks.md)
 - [A burst overran the reserve, and retention could not free the disks](burst-overran-the-reserve.md)
 - [A burst that had long ended moved a shard](faded-burst-moved-a-shard.md)
 - [A busy lane took half a minute to load the shards that it had inherited](a-busy-lane-starved-its-loading.md)
@@ -46,6 +48,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A caller without a token escaped its bounds by asking for versions](a-stranger-escaped-its-bounds-by-asking-for-versions.md)
 - [A case of feeds failed by chance](a-case-met-pythons-crash.md)
 - [A catch-up slows publishes in some runs](a-catch-up-slows-publishes.md)
+- [A chunk that Pulsar stored twice stops a migration's finish](a-resent-chunk-stops-a-migration.md)
 - [A chunked message was acknowledged with a chunk missing](chunked-message-acknowledged-with-a-chunk-missing.md)
 - [A client that had counted the partitions before a growth missed the new ones' first messages](a-slow-client-missed-new-partitions.md)
 - [A client with a schema cannot attach without etcd](a-schema-waits-for-etcd.md)
@@ -53,6 +56,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A clock that was fast twice was borne out by its own correction](a-clock-that-flapped-was-borne-out.md)
 - [A closed Java consumer stayed active on a new partition](a-closed-consumer-stayed-active.md)
 - [A cluster that kept everything stopped with age](cluster-stops-with-age.md)
+- [A cluster with over 10,000 shards can never have a feed](a-large-cluster-can-have-no-feed.md)
 - [A cold storage class stopped all uploads](a-cold-identity-stopped-uploads.md)
 - [A compaction of uneven messages ate the reserve](a-table-was-sized-by-the-mean.md)
 - [A compaction that rivals had crowded out waited for twice its room](a-crowded-out-compaction-asked-for-too-much.md)
@@ -111,6 +115,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A fast machine trusted itself](a-fast-machine-trusted-itself.md)
 - [A feed changed its sources' latest schemas](a-feed-changed-its-sources-schemas.md)
 - [A feed lost a chunked message that its source had acknowledged](a-feed-gave-up-chunks-first.md)
+- [A feed stalls after the accepted loss of a head](a-feed-stalls-after-an-accepted-loss.md)
 - [A feed that could not be made locked producers out](a-failed-feed-locked-producers-out.md)
 - [A feed's latest lay before an acknowledged message](a-feeds-latest-lay-before-a-receipt.md)
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
@@ -120,8 +125,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
 - [A forgotten Kafka producer could not go on](a-forgotten-kafka-producer-cannot-go-on.md)
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
+- [A forgotten storage node hides a broker's slow link](a-forgotten-node-hides-a-slow-broker.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
+- [A gateway stops serving brokers that carry on without etcd](a-gateway-needs-etcd.md)
+- [A gateway that is cut off holds its clients](a-cut-off-gateway-holds-its-clients.md)
 - [A gateway's relay could drop a goodbye](a-relay-could-drop-a-goodbye.md)
+- [A gateway's restart gives lanes other ports](a-gateways-restart-moves-its-ports.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
 - [A Go producer's return timed out, and a later send was stored ahead of a refused one](a-timed-out-return-let-a-straggler-pass.md)
 - [A grant on a topic reached too far, and lasted too long](a-grant-reached-too-far.md)
@@ -144,6 +153,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Kafka group's successor knew members that had gone](a-kafka-groups-successor-knew-members-that-had-gone.md)
 - [A Kafka producer's resend fell out of the window](a-kafka-resend-fell-out-of-the-window.md)
 - [A keeper that had lost the bucket stopped all restore points](a-keeper-without-the-bucket-stopped-all-points.md)
+- [A key that both protocols write is with two consumers](a-key-is-with-two-consumers.md)
 - [A lane flushed one shard for ever](endless-flush.md)
 - [A large entry among small ones overran the read budget](large-entry-overran-the-read-budget.md)
 - [A large snapshot stopped its shard for good](large-snapshot-stopped-its-shard.md)
@@ -180,6 +190,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A message that matched two filters carried one subscription identifier](overlapping-filters-lost-an-identifier.md)
 - [A migration succeeded although the target differed](a-migration-left-things-behind.md)
 - [A migration took another topic's IDs for its source's](a-migration-believed-an-earlier-leg.md)
+- [A migration's way back does not copy what the old side has dropped](the-way-back-lacks-older-messages.md)
 - [A million delayed messages stopped a subscription](delays-stopped-a-subscription.md)
 - [A misspelt policy was accepted](misspelt-policy.md)
 - [A move fails the acks that are under way](a-move-fails-an-ack.md)
@@ -188,6 +199,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A name was forgotten before its last sends were confirmed](name-forgotten-before-its-sends.md)
 - [A named producer of pulsar-rs had its resends stored twice](named-pulsar-rs-doubles-its-resends.md)
 - [A namespace could put half a million topics into one shard](topics-could-crowd-one-shard.md)
+- [A namespace's deletion takes the schemas of sends that are under way](a-remade-namespace-misreads-a-resend.md)
+- [A new broker sends a gateway's clients to the brokers' own addresses](a-new-broker-names-its-own-address.md)
 - [A new partition stored a repeat](a-new-partition-stored-a-repeat.md)
 - [A new partition took its namespace's deduplication, from which its topic was exempt](a-new-partition-took-its-namespaces-deduplication.md)
 - [A new subscription at the latest began where a deleted namesake had](a-bookmark-outlived-its-subscription.md)
@@ -222,6 +235,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A power cut emptied a new cluster's settings](a-power-cut-emptied-the-settings.md)
 - [A power cut emptied every etcd member](a-power-cut-emptied-etcd.md)
 - [A power cut left shards stuck for good](torn-flush-taken-for-damage.md)
+- [A producer that goes dark inside a chunked message never sends again](a-dark-producer-never-ends-its-chunks.md)
 - [A producer that had been replaced came back, and its messages were dropped](replaced-producer-called-duplicate.md)
 - [A producer that moved to another cluster lost its messages, or was refused for good](generated-names-collided.md)
 - [A producer was forgotten while it asked for a name that was held](a-waiting-producer-was-forgotten.md)
@@ -264,6 +278,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A refused subscription still created its topic](a-refused-subscription-created-its-topic.md)
 - [A refused unsubscribe left its consumer detached](refused-unsubscribe-left-a-consumer-detached.md)
 - [A release overtook its ack, so a message came twice at QoS 2](a-release-overtook-its-ack.md)
+- [A removed segment stays open, and eats a small reserve](a-removed-segment-eats-the-reserve.md)
 - [A repair's scans passed its rate](a-scan-passed-the-repairs-rate.md)
 - [A repeat from inside Go's last batch is stored, if its IDs are not consecutive](a-repeat-inside-a-sparse-batch.md)
 - [A repeated growth brought back a deleted subscription](a-repeated-growth-revived-a-subscription.md)
@@ -274,6 +289,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A resend keeps other messages past their time to live](a-resend-prolongs-its-neighbours.md)
 - [A resend locked its device out of its own full queue](a-resend-locked-its-device-out.md)
 - [A resend was stored twice, because Go's client attached again before it had the receipt](an-early-return-doubled-a-resend.md)
+- [A resend's receipt loses its ID after a merge and a takeover](a-resend-loses-its-id.md)
 - [A resent chunk was stored twice, and a passed one not at all](chunks-doubled-and-dropped.md)
 - [A reset into a batch skipped the rest of it](a-reset-skipped-the-rest-of-a-batch.md)
 - [A reset to a low ID, or a seek to 0, dropped the whole backlog](a-low-id-dropped-the-backlog.md)
@@ -302,6 +318,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A salvaged feed delivered its pointers as messages](a-salvaged-feed-delivered-pointers.md)
 - [A schema of 256 KB took 898 MiB to parse](schema-names-copied-their-namespace.md)
 - [A schema that came with a message was not translated for the feed](a-schema-by-message-was-not-translated.md)
+- [A schema that was deleted on Pulsar stops a migration's copy](a-deleted-schema-stops-a-migration.md)
 - [A schema that was uploaded before its feed took a spent number](an-early-upload-took-a-spent-number.md)
 - [A scrub vouched for a volume that it had passed over](a-scrub-passed-over-a-volume.md)
 - [A second damaged entry beside the first was not reported](spreading-damage-was-not-reported.md)
@@ -326,6 +343,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A skip of a table's rows went on in the log](a-skip-of-rows-went-on-in-the-log.md)
 - [A slow clock dated restore points early](a-slow-clock-dated-restore-points-early.md)
 - [A slow roll used up a shard's small rolls](slow-roll-counted-many-times.md)
+- [A slow service keeps a feed's turn, so all services run one at a time](slow-services-keep-a-feeds-turn.md)
 - [A slow worker could not ack a chunked message in a transaction](a-slow-worker-could-not-ack-chunks.md)
 - [A source believed an admission that was older than its feed](an-admission-was-older-than-its-feed.md)
 - [A spare copy was dropped on a release that rested on restored metadata](a-release-outlived-a-restore.md)
@@ -470,6 +488,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Batches shrank a device's window at QoS 1](batches-shrank-a-devices-window.md)
 - [Behind nginx, Paho was taken for a web page](paho-was-taken-for-a-page.md)
 - [Behind the proxy, pulsar-rs waited for a silent broker](one-host-behind-the-proxy.md)
+- [Busy lanes share one storage node beyond its limit](hot-lanes-share-a-node.md)
 - [Changes that outran the disks kept a snapshot from ending](changes-outran-a-snapshot.md)
 - [Checks that the fixes left looser](checks-that-are-looser.md)
 - [Chunks that a takeover replayed held their ledger past its retention](replayed-chunks-held-their-ledger.md)
@@ -490,6 +509,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Deleted keys stayed in a table](deleted-keys-stayed-in-a-table.md)
 - [Deleted messages were reported as damage after a restart](holes-were-reported-as-damage.md)
 - [Devices kept a broker that no client reached from standing aside](devices-hid-a-barred-broker.md)
+- [Devices that have left lengthen a migration's pause](devices-lengthen-a-migrations-pause.md)
 - [Drains that were begun together stopped a healthy cluster](drains-begun-together-stopped-a-cluster.md)
 - [Each device unpacked every entry, uncharged and all in one turn](each-device-unpacked-every-entry.md)
 - [Each new owner refused Go's reader once more](each-owner-refused-gos-reader.md)
@@ -523,6 +543,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Go's client locked itself out of a producer name](closed-go-producer-kept-its-name.md)
 - [Go's client read a connection that it had closed](go-read-a-closed-connection.md)
 - [Go's consumer acted late on its first answer, and dropped a message](go-acted-late-on-its-first-answer.md)
+- [Go's consumer is its own rival when it subscribes by two ways](go-is-busy-with-itself.md)
 - [Go's consumer was sent twice its queue, and lost messages](go-granted-its-queue-twice.md)
 - [Go's plain ack covered a message whose transaction was aborted](gos-plain-ack-covers-an-aborted-one.md)
 - [Go's plain messages died with an abort](gos-plain-send-died-with-an-abort.md)
@@ -555,6 +576,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
+- [Kafka's clients stay at a dead gateway](kafkas-clients-stay-at-a-dead-gateway.md)
+- [Kafka's consumer needs the bucket for records that are on the disks](kafkas-tail-needs-the-bucket.md)
 - [Kafka's offsets repeated after a restore of all disks](offsets-repeated-after-a-restore-of-disks.md)
 - [Kafka's offsets were too sparse for real clients](kafkas-offsets-were-too-sparse.md)
 - [Kafka's reader took every entry for one step and one answer](kafkas-reader-took-an-entry-for-one-step.md)
@@ -585,6 +608,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [One bad sector kept a storage node from starting](unreadable-identity.md)
 - [One broker's fast clock deleted messages early](one-fast-clock-deleted-early.md)
 - [One byte bought a roll, and a snapshot](a-byte-bought-a-roll.md)
+- [One client's burst takes a broker out of service for minutes](a-burst-empties-a-broker.md)
 - [One client's questions could crowd a broker's claims out of etcd](questions-crowded-out-claims.md)
 - [One connection left its will twice](a-connection-left-its-will-twice.md)
 - [One damaged byte in standalone's metadata made every message unreadable](standalones-metadata-had-one-copy.md)
@@ -632,6 +656,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Python left out a sequence ID of 0, and a later message was dropped](python-left-out-a-zero.md)
 - [Python's question overtook its own subscribe](python-asked-before-it-subscribed.md)
 - [Python's seek returned although it had failed](python-took-an-error-for-success.md)
+- [Reading from the bucket takes a small broker beyond `memory_bytes`](a-catch-up-from-the-bucket-passes-memory-bytes.md)
 - [Reading one schema read them all](schema-read-fetched-every-version.md)
 - [Reads stop while another program has filled the disks](another-program-filled-the-disks.md)
 - [Reads that waited in a long queue were asked again and again](reads-in-a-long-queue-were-asked-again.md)
@@ -646,6 +671,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Restarts used up a full node's reserve](restarts-used-up-the-reserve.md)
 - [Restored metadata lost messages and gave out their IDs again](restored-metadata-reused-ids.md)
 - [Restores before a rebuild lost topics, and changed what messages meant](restores-before-a-rebuild.md)
+- [Retained messages outgrow what 0.1.0 allows, before the upgrade is final](retained-messages-outgrow-the-way-back.md)
 - [Retained messages outlived their filter](retained-messages-outlived-their-filter.md)
 - [Retention could not free a shared file on a full disk](a-rewrite-needed-room-to-make-room.md)
 - [Retention cut the last chunked message in two](retention-cut-the-last-shown-message.md)
@@ -664,6 +690,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Tests that passed without judging anything](tests-that-judged-nothing.md)
 - [The admin API misread the names that Java wrote](the-admin-api-misread-names.md)
 - [The admin API refused the longest names of plain topics](the-longest-plain-names-were-refused.md)
+- [The admin API's ID by time passes over messages of that time](an-id-by-time-passes-messages.md)
 - [The backlog that was shown was not the one that was enforced](two-backlogs.md)
 - [The balancer moved a shard a minute after all traffic had ended](idle-cluster-moved-a-shard.md)
 - [The bucket's keys were read once](the-buckets-keys-were-read-once.md)
@@ -680,6 +707,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The first broker after a power cut takes every shard](early-broker-takes-every-shard.md)
 - [The first node to meet a restored etcd decided what came back](an-old-copy-went-first.md)
 - [The Go client was not recognised](go-client-not-recognised.md)
+- [The history that a restore abandons stays in the bucket](abandoned-shards-stay-in-the-bucket.md)
+- [The holes on a node without room are never filled](a-full-seat-keeps-its-holes.md)
 - [The last ID named a message that had been given up](last-id-names-a-lost-message.md)
 - [The last ID named a message that retention had cut in two](last-id-named-a-message-cut-in-two.md)
 - [The last ID named an entry that nobody is shown](the-last-id-named-a-void-entry.md)
@@ -711,6 +740,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The simulator's checker overlooked a lookalike's chunks](the-checker-overlooked-a-lookalikes-chunks.md)
 - [The simulator's checker took a deposed seeker for a rival](the-checker-took-a-deposed-seeker-for-a-rival.md)
 - [The simulator's Java client counted its requests from zero](the-simulated-java-counted-from-zero.md)
+- [The source's retention leaves a gap in a migrated topic](retention-leaves-a-gap-in-a-migration.md)
 - [The terminal's commands took a pipe for the program behind it](a-pipe-took-acks-and-line-ends.md)
 - [The tests filled the disk](the-tests-filled-the-disk.md)
 - [The throttle answered a ping for its client, and resends were stored twice](throttle-answered-for-the-client.md)
@@ -733,10 +763,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Under a time to live, receipts waited for a snapshot](receipts-waited-for-a-snapshot.md)
 - [Under the chart, a retired token key would have stayed trusted](the-chart-kept-a-retired-key.md)
 - [Under TLS a device's goodbye was dropped](tls-dropped-a-goodbye.md)
+- [Uploads and late services read the disks many times over](uploads-read-the-disks-many-times.md)
 - [Waiting producers kept 120 MB each](held-requests-kept-their-properties.md)
 - [What a consumer's client decides alone](what-consumers-decide-alone.md)
 - [What only skipped nodes knew of the catalogue was overwritten](skipped-nodes-changes-were-overwritten.md)
 - [While etcd was away, new trucks held up known ones](new-trucks-held-up-known-ones.md)
+- [With a rack down, a hung node stops publishes for seconds](a-hung-node-beside-a-lost-rack.md)
 - [With one member of etcd dead, an upgrade left the cluster stopped](an-upgrade-waited-for-a-dead-member.md)
 - [With over five seats, a drain could wait for good](a-wide-drain-waited-for-good.md)
 - [Without etcd, a device needs its first topic](a-device-needs-its-first-topic.md)
@@ -749,6 +781,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [`consume` reported success although its acks were lost](consume-loses-its-acks.md)
 - [`feeds delete` deleted an old topic whose name ends in `*`](feeds-delete-took-a-topic.md)
 - [`ledgerline consume` acked encrypted messages, and showed wrong keys](consume-acked-what-it-could-not-read.md)
+- [`migrate copy --follow` uses up the source's places for readers](following-uses-up-readers-places.md)
 - [`storage forget` and `storage drain` overlooked what etcd had forgotten](forget-overlooked-a-lost-history.md)
 - [`storage forget` said "That risks nothing" of the last copy](forget-risked-nothing.md)
 - [`storage forget` trusted a seat that knew of damage](forget-trusted-a-damaged-seat.md)

@@ -26,7 +26,7 @@ HERE = Path(__file__).resolve().parent
 FAMILIES = sorted(path.parent.name for path in HERE.glob("*/cases.py"))
 CORES_PER_CASE = 2
 # These put a full load on the disk and write gigabytes, so few of them run at once.
-LARGE = ("sizes/", "metadata/fleet-comes-online", "backup/wide-site", "archive/feeds-take-turns", "transactions/java-bills", "transactions/go-bills", "hangs/overload-on-one-core", "hangs/catch-up-beside-publishes", "hangs/takeover-beside-publishes", "hangs/many-topics")
+LARGE = ("sizes/", "limits/", "metadata/fleet-comes-online", "backup/wide-site", "archive/feeds-take-turns", "transactions/java-bills", "transactions/go-bills", "hangs/overload-on-one-core", "hangs/catch-up-beside-publishes", "hangs/takeover-beside-publishes", "hangs/many-topics")
 JVM_FILES = "/tmp/hsperfdata_root"
 
 Expectation = namedtuple("Expectation", "is_certain message")

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import pulsar
 
+import times
 from firewall import Firewall
 from harness import CONTROL, PROCESSES, by_name, require, wait_until
 from members import EARLIEST, drain, make_namespace, small_cluster, stock_client, try_to_send
@@ -553,6 +554,7 @@ def whole_namespace(folder):
 
 
 CASES = by_name(
+    times.id_by_time_passes_messages,
     late_namespace_deletion,
     late_deletion,
     late_skip,

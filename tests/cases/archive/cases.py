@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pulsar
+import waits
 from bucket import Bucket
 from harness import Cluster, by_name, ledgerline, require, wait_until
 
@@ -233,6 +234,7 @@ def copy_of_the_cluster_deletes_nothing(folder):
 
 
 CASES = by_name(
+    *waits.ALL,
     bucket_is_down,
     uploader_is_killed,
     history_is_read_and_sought,

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import abandoned
 import beats
 import damage
 import policies
@@ -508,6 +509,7 @@ def open_transaction_outlives_a_hand_over(folder):
 
 
 CASES = beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | wide.CASES | by_name(
+    abandoned.abandoned_shards_stay_in_the_bucket,
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

@@ -12,6 +12,7 @@ import signal
 import sys
 import time
 
+import stalls
 import wire
 from harness import CONTROL, PROCESSES, by_name, http, require, wait_until
 from machines import BRIDGE, BROKERS, CLIENT, GATEWAY, Site
@@ -222,6 +223,7 @@ def relay_names_its_clients(folder):
 
 
 CASES = by_name(
+    *stalls.ALL,
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
     standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall, relay_names_its_clients,
 )

@@ -44,12 +44,12 @@ class Machine:
 class Site(Cluster):
     """It is laid out by `cluster init --hosts`, with TLS and tokens if it `is_secured`."""
 
-    def __init__(self, folder, *settings, gateways=(GATEWAY,), is_secured=True, **shape):
+    def __init__(self, folder, *settings, gateways=(GATEWAY,), brokers=BROKERS, is_secured=True, **shape):
         shell(f"ip link add bridge0 type bridge; ip address add {BRIDGE}/24 dev bridge0; ip link set bridge0 up")
-        self.machines = {address: Machine(address) for address in [*gateways, CLIENT, *BROKERS]}
+        self.machines = {address: Machine(address) for address in [*gateways, CLIENT, *brokers]}
         for address in gateways:
             self.machines[address].shell("sysctl -q net.ipv4.ip_forward=1")
-        (folder / "hosts.json").write_text(json.dumps({"meta": [BRIDGE], "storage": [BRIDGE] * 3, "broker": BROKERS, "gateway": gateways}))
+        (folder / "hosts.json").write_text(json.dumps({"meta": [BRIDGE], "storage": [BRIDGE] * 3, "broker": brokers, "gateway": gateways}))
         exposure = {"credentials": secure(folder / "vault", gateways)} if is_secured else {"insecure": True}
         super().__init__(folder / "cluster", 7000, *settings, **{"hosts": folder / "hosts.json", "shards": 32, "threads": 2, **exposure, **shape})
         for node in self.nodes.values():

@@ -8,7 +8,9 @@ from collections import defaultdict
 import admins
 import crossings
 import ecosystem
+import history
 import holds
+import keys
 import moves
 import pulsar
 from harness import CONTROL, by_name, require, wait_until
@@ -200,6 +202,8 @@ def refusals_are_clear(folder):
 
 
 CASES = by_name(
+    *history.ALL,
+    *keys.ALL,
     *map(through_kills, CLIENTS),
     *map(goes_on_when_forgotten, CLIENTS),
     every_codec,

@@ -6,9 +6,11 @@ import time
 
 import guards
 import sizes
+import snags
 from freight import Freight, check_delayed, publish_delayed
 from harness import PROCESSES, by_name
 from sides import Ours, Pulsar, Wrong, begin, must_migrate, secured
+from trucks import MQTT_PORT
 
 SECONDS = 1500
 
@@ -178,7 +180,37 @@ def a_gigabyte(folder):
     return judged(sizes.many_bytes, *large(folder))
 
 
+def resent_chunk_stops_the_finish(folder):
+    return judged(snags.resent_chunk, *pulsar_and_ours(folder))
+
+
+def deleted_schema_stops_the_copy(folder):
+    return judged(snags.deleted_schema, *pulsar_and_ours(folder))
+
+
+def devices_lengthen_the_pause(folder):
+    return judged(snags.departed_device, Ours(folder / "home", 21000, **{"mqtt-port": MQTT_PORT}), Ours(folder / "away", 22000))
+
+
+def way_back_lacks_older_messages(folder):
+    return judged(snags.way_back_to_a_shorter_topic, *two_of_ours(folder))
+
+
+def retention_leaves_a_gap(folder):
+    return judged(snags.retention_between_copies, *two_of_ours(folder))
+
+
+def follow_uses_up_readers_places(folder):
+    return judged(snags.long_following, *two_of_ours(folder))
+
+
 CASES = by_name(
+    resent_chunk_stops_the_finish,
+    deleted_schema_stops_the_copy,
+    devices_lengthen_the_pause,
+    way_back_lacks_older_messages,
+    retention_leaves_a_gap,
+    follow_uses_up_readers_places,
     between_clusters,
     between_clusters_through_kills,
     changes_between_clusters,

@@ -5,12 +5,13 @@ import socket
 import threading
 import time
 
+import absence
 import wire
-from harness import CONTROL, Cluster, http, require, wait_until
+from harness import CONTROL, Cluster, by_name, http, require, wait_until
 from stage import TOPIC, Stage
 
 SECONDS = 300
-CASES = {}
+CASES = by_name(absence.dark_producer_never_ends_its_chunks)
 
 
 class Broken(Exception):

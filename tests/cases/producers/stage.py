@@ -134,11 +134,12 @@ class Stage(contextlib.ExitStack):
         self.host, self.log = "127.0.0.1", self.enter_context(open(folder / "log", "a"))
         self.callback(self.kill)
 
-    def start(self, behind_network=False):
+    def start(self, behind_network=False, settings=()):
         if behind_network:
             self.host, self.network = "127.0.0.2", Network(self.port)
             self.callback(self.network.end, self.network.listener)
         options = ["--dir", self.folder / "data", "--port", self.port, "--http-port", self.port + 1, "--advertise", self.host]
+        options += [word for setting in settings for word in ("--set", setting)]
         self.process = PROCESSES.start([os.environ["LEDGERLINE"], "standalone", *options], stdout=self.log, stderr=self.log)
         require(wait_until(lambda: http(self.at("ready"))[0] == 200, 60, 0.05), "the broker did not get ready")
         return self.network

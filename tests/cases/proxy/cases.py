@@ -15,6 +15,7 @@ import time
 
 import headers
 import names
+import twins
 from harness import CONTROL, PROCESSES, by_name, http, ledgerline, require, wait_until
 from network import CLIENTS, Stage, Traffic
 
@@ -258,6 +259,7 @@ def forwarded_standalone(folder):
 
 
 CASES = by_name(
+    twins.go_is_busy_with_itself,
     silent_broker, frozen_broker, stopped_broker, frozen_broker_after_a_reload, without_etcd, unresolved_name, one_host, flooded_port,
     flooded_http_port, forwarded_standalone, cut_off_door, go_behind_a_cut_off_door, go_behind_a_dead_door, *names.CASES,
     clients_own_addresses, *headers.CASES,

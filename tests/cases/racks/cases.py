@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import members
+import patience
 from harness import CONTROL, by_name, http, ledgerline, require, wait_until
 from network import Stage, topics
 
@@ -330,6 +331,7 @@ def joined_just_before_etcd_is_lost(folder):
 
 
 CASES = by_name(
+    patience.hung_node_beside_a_lost_rack,
     joined_just_before_etcd_is_lost, new_nodes_catch_up,
     after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
     own_zone, lost_at_a_cold_start, lost_with_its_member, lost_just_before_a_member_restarts, lost_before_both_members_restart, wide_drain,

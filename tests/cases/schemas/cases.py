@@ -13,6 +13,7 @@ from typing import Any
 
 import fastavro
 import pulsar
+import remade
 from fastavro.read import SchemaResolutionError
 from fastavro.schema import SchemaParseException
 from harness import CONTROL, PROCESSES, by_name, require, wait_until
@@ -222,6 +223,7 @@ def enforced_policies(folder: Path) -> Verdict:
 
 SECONDS = 280
 CASES = by_name(
+    remade.remade_namespace_misreads_a_resend,
     generated_pairs,
     union_of_events,
     changes_of_meaning,

@@ -10,6 +10,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import holes
 import wire
 from bucket import Bucket
 from harness import CONTROL, HTTP, PROCESSES, Cluster, by_name, ledgerline, require, wait_until
@@ -524,6 +525,7 @@ def kills_under_large_batches(folder):
 
 
 CASES = by_name(
+    *holes.ALL,
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
     second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,

@@ -14,6 +14,7 @@ import billing
 import history
 import protocols
 import rolling
+import way_back
 from deployment import PORT, SMALL, Deployment, Wrong, call, eventually, expect
 
 SECONDS = 600
@@ -199,6 +200,7 @@ def judged(case, *arguments):
 OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, member_is_down, undone_and_done_again]
 OTHERS += [old_etcd_is_gone, what_is_refused, rolling.rolls_forward_and_back, rolling.frozen_old_broker_stops, rolling.rebuild_keeps_the_level]
 OTHERS += [rolling.standalone_finalizes_itself, rolling.restore_needs_the_points_level]
+OTHERS += [way_back.retained_outgrow_the_way_back]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),
