@@ -9,6 +9,8 @@ use std::collections::btree_map::Entry;
 use kafka_protocol::messages as m;
 use kafka_protocol::protocol::StrBytes;
 
+/// The largest frame that is read whole. It is what a lane's buffers are made for.
+pub const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
 /// The most topics, partitions, groups, members and settings that one request may name.
 pub const ITEMS_MAX: usize = 100_000;
 /// A partition counts once more for each time that its topic's name has so many bytes. No valid name has.

@@ -6,11 +6,9 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use lane::Decoded;
 use lane::traffic::Work;
 
-use crate::bounds::{self, Bounded};
+use crate::bounds::{self, Bounded, FRAME_BYTES_MAX};
 use crate::pieces::{Piece, REQUEST_BYTES_MAX};
 
-/// The largest frame that is read whole. It is what a lane's buffers are made for.
-pub const FRAME_BYTES_MAX: usize = (5 << 20) + (10 << 10);
 /// The largest that is no produce. Decoding takes up to about fifty times a frame's size, for a moment.
 const CONTROL_BYTES_MAX: usize = 2 << 20;
 /// A key, a version, a correlation ID and the length of the client's name.
@@ -109,7 +107,7 @@ impl Frame {
     pub(crate) fn of_piece(piece: Decoded<Piece>) -> Decoded<Self> {
         match piece {
             Decoded::Frame(piece, length) => {
-                let empty = Self::empty(ApiKey::Produce as i16, piece.head);
+                let empty = Self::empty(ApiKey::Produce as i16, Head::new(piece.head.0, piece.head.1));
                 Decoded::Frame(Self { piece: Some(piece.into()), ..empty }, length)
             }
             Decoded::Partial(needed) => Decoded::Partial(needed),
@@ -188,7 +186,7 @@ impl Frame {
 }
 
 impl Head {
-    pub(crate) fn new(version: i16, correlation: i32) -> Self {
+    fn new(version: i16, correlation: i32) -> Self {
         Self { version, correlation }
     }
 

@@ -9,8 +9,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use kafka_protocol::protocol::StrBytes;
 use lane::Decoded;
 
-use crate::bounds::{ITEMS_MAX, of_topic};
-use crate::frame::{FRAME_BYTES_MAX, Head};
+use crate::bounds::{FRAME_BYTES_MAX, ITEMS_MAX, of_topic};
 
 /// As in Kafka.
 pub const REQUEST_BYTES_MAX: usize = 100 << 20;
@@ -18,7 +17,7 @@ pub const REQUEST_BYTES_MAX: usize = 100 << 20;
 /// How far such a request has been read.
 #[derive(Clone, Debug)]
 pub struct Progress {
-    head: Head,
+    head: (i16, i32),
     acks: i16,
     timeout_ms: i32,
     bytes_left: usize,
@@ -33,7 +32,8 @@ pub struct Progress {
 
 #[derive(Debug)]
 pub struct Piece {
-    pub head: Head,
+    /// The request's version and correlation ID.
+    pub head: (i16, i32),
     /// It has one batch at most.
     pub request: ProduceRequest,
     /// Whether that batch has been left out for its size.
@@ -107,9 +107,9 @@ fn finish(piece: Result<Piece, Lack>, cursor: &Cursor) -> Decoded<Piece> {
 
 impl Progress {
     fn begin(cursor: &mut Cursor) -> Result<Self, Lack> {
-        let head = Head::new(i16::from_be_bytes(cursor.array()?), i32::from_be_bytes(cursor.array()?));
+        let head = (i16::from_be_bytes(cursor.array()?), i32::from_be_bytes(cursor.array()?));
         // The client's name, and from version 3 on a transactional ID.
-        for _ in 0..if head.version >= 3 { 2 } else { 1 } {
+        for _ in 0..if head.0 >= 3 { 2 } else { 1 } {
             cursor.string()?;
         }
         Ok(Self {
