@@ -82,7 +82,9 @@ class Cluster:
         self.diary = Diary(record / "events.jsonl")
         self.folder.mkdir()
         shell("mount", "-t", "tmpfs", "none", self.folder)
-        flags = [word for key, value in shape.items() for word in (f"--{key}", value)]
+        # `cluster init` puts no machine into several racks, and behind gateways one address stands for all the machines.
+        racks = shape.get("racks") if front == "gateway" else None
+        flags = [word for key, value in shape.items() if key != "racks" or not racks for word in (f"--{key}", value)]
         self.bucket = Bucket(self.folder / "bucket") if has_bucket else None
         settings = [*settings, f"broker:bucket={self.bucket.url}"] if has_bucket else settings
         flags += [word for setting in settings for word in ("--set", setting)] + ["--mqtt-port", MQTT_PORT]
@@ -97,6 +99,10 @@ class Cluster:
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
         self.meta, self.storage, self.brokers, self.gateways = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker", "gateway"))
+        for names in (self.storage, self.brokers) if racks else ():
+            for number, name in enumerate(names):
+                with open(self.folder / name / "config.toml", "a") as config:
+                    config.write(f'rack = "rack-{number % racks}"\n')
         self.mqtt = {name: port for port, name in enumerate(self.brokers, MQTT_PORT)}
         self.builds = dict.fromkeys(self.nodes, binary)  # The operator's commands use `binary`.
         self.running, self.flags, self.lock, self.cuts = {}, {}, threading.RLock(), []

@@ -9,8 +9,9 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use transport::Host;
 
-use super::layout::Layout;
-use crate::manifest::{Manifest, Role};
+use super::earlier::Earlier;
+use super::layout::{Layout, as_before, in_turn};
+use crate::manifest::Role;
 use crate::security;
 
 /// What the operator has said.
@@ -18,19 +19,21 @@ pub struct Wish<'a> {
     pub count: Option<usize>,
     /// The gateways' hosts in the `--hosts` file.
     pub named: Option<Vec<Host>>,
-    pub dir: &'a Path,
     pub vault: Option<&'a Path>,
     pub is_local: bool,
 }
 
 /// Adds the gateways to a layout that has all other nodes.
-pub fn add(layout: &mut Layout, wish: Wish) -> Result<()> {
-    let earlier = Manifest::read_even_if_moved(wish.dir).ok();
-    let earlier = earlier.map(|it| it.nodes.iter().filter(|node| node.role == Role::Gateway).count());
+pub fn add(layout: &mut Layout, earlier: &Earlier, wish: Wish) -> Result<()> {
+    let had = earlier.of(Role::Gateway).count();
+    if wish.named.is_none() && had > 0 {
+        return layout.add(Role::Gateway, as_before(Role::Gateway, wish.count, earlier), earlier);
+    }
     // A cluster that exists keeps the service URL that its applications have been given.
-    let count = wish.count.or(wish.named.as_ref().map(Vec::len)).or(earlier);
+    let listed = wish.named.as_ref().map(Vec::len);
+    let count = wish.count.or(listed).or(earlier.exists().then_some(0));
     if count == Some(0) || (wish.is_local && count.is_none()) {
-        return Ok(());
+        return layout.add(Role::Gateway, Vec::new(), earlier);
     }
     let hosts = match wish.named {
         Some(named) => named,
@@ -38,7 +41,7 @@ pub fn add(layout: &mut Layout, wish: Wish) -> Result<()> {
         None => hosts_without_broker(layout),
     };
     match obstacle(&hosts, wish.vault.filter(|_| !wish.is_local))? {
-        None => layout.add(Role::Gateway, count.unwrap_or(hosts.len()), &hosts),
+        None => layout.add(Role::Gateway, in_turn(&hosts, count.unwrap_or(hosts.len())), earlier),
         Some(obstacle) => {
             ensure!(count.is_none(), obstacle);
             println!(

@@ -1,10 +1,15 @@
-//! Where each node of a new cluster goes: a host, and a block of ten ports on it. A gateway's block is larger.
+//! Where each node of a cluster goes: a host, and a block of ten ports on it. A gateway's block is larger.
+//!
+//! A node that has been laid out keeps its name, its host and its ports, since it may be running and clients know it.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, ensure};
+use toml::Table;
 use transport::Host;
 
+use super::earlier::{Earlier, port_of};
 use crate::manifest::Role;
 
 const PORTS_PER_NODE: u16 = 10;
@@ -19,6 +24,7 @@ fn block_of(role: Role) -> u16 {
     }
 }
 
+#[derive(Clone)]
 pub struct Place {
     pub role: Role,
     pub index: usize,
@@ -30,6 +36,19 @@ pub struct Place {
 impl Place {
     pub fn name(&self) -> String {
         format!("{}-{}", self.role.name(), self.index)
+    }
+
+    pub fn config_file(&self, dir: &Path) -> PathBuf {
+        dir.join(self.name()).join("config.toml")
+    }
+
+    pub fn data_dir(&self, dir: &Path) -> Option<PathBuf> {
+        matches!(self.role, Role::Meta | Role::Storage).then(|| dir.join(self.name()).join("data"))
+    }
+
+    /// Whether these settings open a door on [its port](Self::door_port).
+    pub fn has_door(&self, settings: &Table) -> bool {
+        port_of(settings, "door") == Some(self.door_port())
     }
 
     pub fn http_port(&self) -> u16 {
@@ -75,6 +94,25 @@ impl Place {
     }
 }
 
+/// The host of each of `count` nodes. Each goes to the next of the `hosts`, round and round.
+pub fn in_turn(hosts: &[Host], count: usize) -> Vec<Host> {
+    hosts.iter().cycle().take(count).cloned().collect()
+}
+
+/// The hosts of a role whose hosts no file names. Its nodes stay, and any more go where it has fewest.
+pub fn as_before(role: Role, count: Option<usize>, earlier: &Earlier) -> Vec<Host> {
+    let (needed, gone): (Vec<_>, Vec<_>) = earlier.of(role).partition(|laid| laid.has_folder);
+    let mut hosts = Vec::from_iter(needed.iter().chain(&gone).map(|laid| laid.place.host.clone()));
+    let count = count.unwrap_or(hosts.len());
+    while let Some(host) = hosts.iter().min_by_key(|host| hosts.iter().filter(|it| it == host).count())
+        && hosts.len() < count
+    {
+        hosts.push(host.clone());
+    }
+    hosts.truncate(count);
+    hosts
+}
+
 pub struct Layout {
     base_port: u16,
     pub places: Vec<Place>,
@@ -85,14 +123,32 @@ impl Layout {
         Self { base_port, places: Vec::new() }
     }
 
-    /// Spreads `count` nodes over `hosts`. Each host's ports count up from the base port.
-    pub fn add(&mut self, role: Role, count: usize, hosts: &[Host]) -> Result<()> {
-        for (index, host) in hosts.iter().cycle().take(count).enumerate() {
-            let neighbours = self.places.iter().filter(|place| place.host == *host);
-            let blocks = neighbours.map(|place| place.role).chain([role]).map(block_of);
-            let end = usize::from(self.base_port) + blocks.map(usize::from).sum::<usize>();
-            let end = u16::try_from(end).map_err(|_| anyhow!("ports pass 65535: lower --base-port"))?;
-            self.places.push(Place { role, index, host: host.clone(), port: end - block_of(role) });
+    /// Gives the role one node for each of these hosts. The nodes that are there already come first.
+    pub fn add(&mut self, role: Role, mut hosts: Vec<Host>, earlier: &Earlier) -> Result<()> {
+        let mut candidates = Vec::from_iter(earlier.of(role));
+        candidates.sort_by_key(|laid| !laid.has_folder);
+        let mut kept = Vec::new();
+        for laid in candidates {
+            let wanted = hosts.iter().position(|host| *host == laid.place.host);
+            // A node that is left out of the manifest could no longer be started or stopped.
+            ensure!(
+                wanted.is_some() || !laid.has_folder,
+                "the cluster has the node {} on {}, which these flags leave out: keep it in the numbers and in the --hosts \
+                 file, or move its folder away once the cluster no longer needs it",
+                laid.node.name,
+                laid.place.host
+            );
+            kept.extend(wanted.map(|at| hosts.remove(at)).map(|_| laid.place.clone()));
+        }
+        kept.sort_by_key(|place| place.index);
+        self.places.extend(kept);
+        let first_index = earlier.of(role).map(|laid| laid.place.index + 1).max().unwrap_or(0);
+        for (index, host) in (first_index..).zip(hosts) {
+            let taken = self.places.iter().chain(earlier.nodes.iter().map(|laid| &laid.place));
+            let ends = taken.filter(|it| it.host == host).map(|it| it.port.saturating_add(block_of(it.role)));
+            let port = ends.fold(self.base_port, Ord::max);
+            port.checked_add(block_of(role)).context("ports pass 65535: lower --base-port")?;
+            self.places.push(Place { role, index, host, port });
         }
         Ok(())
     }

@@ -2,11 +2,15 @@
 
 pub mod daemon;
 mod down;
+mod earlier;
 mod gateways;
 mod hand_over;
+mod hosts;
 mod init;
 mod layout;
+mod node_settings;
 mod promote;
+pub mod racks;
 mod rebuild;
 mod restore;
 mod selection;
