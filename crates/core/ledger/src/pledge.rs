@@ -22,13 +22,27 @@ pub fn is_broken_by(replication: Replication, seats: &[Rack]) -> bool {
     })
 }
 
+impl StorageRecord {
+    /// Whether it has left service while the cluster had three racks. Nodes are pledged only then, and the pledge of one
+    /// that has left does not end by itself.
+    pub fn keeps_rack_rule(&self) -> bool {
+        self.state != StorageState::Active && self.pledge.rack.is_some()
+    }
+
+    /// The record with which it no longer does. It gets no seats, so the end of its pledge needs no witness.
+    pub fn lifting_rack_rule(self) -> Option<Self> {
+        let pledge = Pledge { rack: None, ended: self.pledge.ended + 1 };
+        self.keeps_rack_rule().then_some(Self { pledge, ..self })
+    }
+}
+
 impl Roll {
     /// The nodes whose pledges no longer agree with the labels, and so wait for a witness of their end.
     pub fn outdated_pledges(&self) -> impl Iterator<Item = (&NodeName, &StorageRecord)> {
         let has_limit = self.has_rack_limit();
         self.nodes.iter().filter(move |(_, node)| {
             let is_due = has_limit && node.pledge.rack == node.rack;
-            node.pledge.rack.is_some() && !is_due && node.state != StorageState::Lost
+            node.pledge.rack.is_some() && !is_due && node.state == StorageState::Active
         })
     }
 
@@ -101,7 +115,7 @@ impl Roll {
     }
 
     fn has_rack_limit(&self) -> bool {
-        Racks::of(self.nodes.values()).limit_for(self.ack_quorum).is_some()
+        Racks::of(self.nodes.values()).are_enough(self.ack_quorum)
     }
 }
 

@@ -4,6 +4,9 @@
 //! that the other seats are a veto quorum, so a recovery never waits for one rack. A seat that only a further node of
 //! such a rack could take stays empty. With fewer racks the same rule would stop every write at the loss of one, so
 //! seats are then only spread as well as they can be.
+//!
+//! A cluster that has had three keeps the rule when nodes leave, until an operator lifts it. Otherwise forgetting a lost
+//! rack would end the promise in silence. The nodes that have left under the rule [remember it](StorageRecord::keeps_rack_rule).
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,8 @@ pub struct Racks {
     sizes: BTreeMap<SmolStr, usize>,
     labelled: usize,
     unlabelled: usize,
+    /// Some node has left while there were enough racks, and no operator has lifted the rule since.
+    has_had_enough: bool,
 }
 
 /// Over how many racks a generation's write sets reach. A greater one is better.
@@ -55,8 +60,11 @@ impl<'a> FromIterator<Rack<'a>> for Racks {
 impl Racks {
     /// Counts the active ones among these nodes.
     pub fn of<'a>(nodes: impl IntoIterator<Item = &'a StorageRecord>) -> Self {
-        let active = nodes.into_iter().filter(|node| node.state == StorageState::Active);
-        active.map(|node| node.rack.as_ref()).collect()
+        let mut has_had_enough = false;
+        let nodes = nodes.into_iter().inspect(|node| has_had_enough |= node.keeps_rack_rule());
+        let active = nodes.filter(|node| node.state == StorageState::Active);
+        let racks: Self = active.map(|node| node.rack.as_ref()).collect();
+        Self { has_had_enough, ..racks }
     }
 
     /// How many racks are named.
@@ -74,12 +82,23 @@ impl Racks {
     /// A node that names no rack may be in any, and so gets no seat under a limit. There is therefore none while most
     /// nodes are like that, or the first three of a cluster to be labelled would have to take all its writes.
     pub fn limit(&self, replication: Replication) -> Option<usize> {
-        self.limit_for(replication.ack_quorum())
+        let ack_quorum = replication.ack_quorum();
+        let is_kept = self.has_had_enough && self.count() > 0 && self.can_have_limit(ack_quorum);
+        (self.are_enough(ack_quorum) || is_kept).then(|| ack_quorum - 1)
     }
 
-    pub(crate) fn limit_for(&self, ack_quorum: usize) -> Option<usize> {
-        let is_promised = self.count() >= RACKS_MIN && self.labelled >= self.unlabelled && ack_quorum > 1;
-        is_promised.then(|| ack_quorum - 1)
+    /// Whether the active nodes' racks alone give the cluster its [limit](Self::limit), so that it can do without any one.
+    pub fn are_enough(&self, ack_quorum: usize) -> bool {
+        self.count() >= RACKS_MIN && self.can_have_limit(ack_quorum)
+    }
+
+    /// What they would be once an operator has lifted the rule.
+    pub fn lifted(self) -> Self {
+        Self { has_had_enough: false, ..self }
+    }
+
+    fn can_have_limit(&self, ack_quorum: usize) -> bool {
+        self.labelled >= self.unlabelled && ack_quorum > 1
     }
 
     /// Whether a node in `rack` may be in one write set, or count towards one quorum, with nodes in the racks `beside`.
@@ -133,7 +152,19 @@ impl Racks {
     /// Says why the cluster cannot be promised to outlive a rack, unless it can.
     pub fn shortfall(&self, replication: Replication) -> Option<String> {
         let cause = match self.count() {
-            _ if self.limit(replication).is_some() => return None,
+            _ if self.are_enough(replication.ack_quorum()) => return None,
+            count if self.limit(replication).is_some() => {
+                let stopped = if count > 1 {
+                    "every publish waits while one of the two is down"
+                } else {
+                    "every publish waits"
+                };
+                return Some(format!(
+                    "The cluster has had three racks, so one alone still acknowledges nothing, and {stopped}. Add storage \
+                     nodes in another rack, or lift that rule with `ledgerline storage forget NAME --yes \
+                     --even-if-racks-are-too-few` for a node that has left"
+                ));
+            }
             _ if replication.ack_quorum() == 1 => "With an ack quorum of 1",
             0 => "No storage node names a rack, so copies are placed without regard to racks. Then",
             1 => "With only one rack",

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, saved_up_to};
+use ledger::racks::Racks;
 use ledger::rebuild::{Doubt, Finding, Overview, Survey};
 use ledger::roll_call::Notes;
 use ledger::{
@@ -14,7 +15,7 @@ use metadata_core::backup::site::{self, Site};
 use metadata_core::kv::{Op, Outcome, Store, Txn};
 use metadata_core::rebuild::{self, Failure, Plan, Surveyor};
 use metadata_core::reinstate::{self, Held};
-use metadata_core::{Error, MemoryStore, at_once, copy, key, roll_call, without_waiting};
+use metadata_core::{Error, MemoryStore, at_once, cluster, copy, key, roll_call, without_waiting};
 use probe::Bug;
 use records::Retention;
 
@@ -114,6 +115,22 @@ fn a_node_is_in_its_own_rack_although_the_copy_is_older_than_its_join_or_its_lab
     let plan = without_waiting(rebuild::plan(&nodes, overviews, &[], 7)).unwrap();
     let racks = Vec::from_iter(plan.attendance.nodes.values().map(|node| node.rack.as_deref()));
     assert_eq!(racks, NAMES.map(Some));
+}
+
+#[test]
+fn a_rebuild_without_one_of_three_racks_keeps_the_rule_of_two_until_it_is_lifted() {
+    let (nodes, store) = (Nodes::new(), new_store(2));
+    let overviews = (0..2).map(|node| nodes.overview(node)).collect();
+    let plan = without_waiting(rebuild::plan(&nodes, overviews, &["c".into()], 7)).unwrap();
+    for (name, node) in plan.attendance.nodes {
+        store.register_storage(&name, node);
+    }
+    let limit = || Racks::of(at_once(cluster::storage_nodes(&store)).values()).limit(Default::default());
+    assert_eq!(limit(), Some(1));
+    store.set_storage_state("b", StorageState::Lost);
+    assert_eq!(limit(), Some(1), "nor does the loss of a second rack lift it");
+    at_once(cluster::lift_rack_rule(&store));
+    assert_eq!(limit(), None);
 }
 
 /// A store that answers only so many more requests.

@@ -365,10 +365,8 @@ impl World {
             Act::SetState(node, StorageState::Active) if self.nemesis.drained == Some(node) => {}
             Act::SetState(node, state) => {
                 self.metadata.store.set_storage_state(&Host::Storage(node).name(), state);
+                self.give_up_racks_if_too_few();
                 self.metadata.notify(&mut self.env);
-                if !self.has_enough_racks() {
-                    self.env.checker.promise_racks(None);
-                }
             }
         }
     }

@@ -68,6 +68,14 @@ impl World {
         self.rack_sizes(None).keys().flatten().count() >= 3
     }
 
+    /// The operator lifts the rule of two racks, which a cluster that has had three keeps until then.
+    pub fn give_up_racks_if_too_few(&mut self) {
+        if !self.has_enough_racks() {
+            metadata_core::at_once(metadata_core::cluster::lift_rack_rule(&self.metadata.store));
+            self.env.checker.promise_racks(None);
+        }
+    }
+
     /// Whether the other active nodes can fill a write set, or a whole generation if this one is the last of its rack.
     pub fn can_do_without(&self, node: usize) -> bool {
         let (sizes, replication) = (self.rack_sizes(Some(node)), self.scenario.settings.replication);

@@ -196,9 +196,6 @@ impl World {
         self.metadata.is_cold = false;
         self.metadata.replace_store(&mut self.env, store);
         self.forget_leases();
-        if !self.has_enough_racks() {
-            self.env.checker.promise_racks(None);
-        }
         for host in (0..self.brokers.len()).map(Host::Broker) {
             let delay = self.nemesis.dice.millis(1..=3_000);
             self.brokers[host.number()].lose_watches(&mut self.env);

@@ -60,9 +60,8 @@ impl Attendance {
             }
         }
         let racks: BTreeSet<_> = gone.iter().map(|name| nodes.get(name)?.rack.as_ref()).collect();
-        let is_one_rack = racks.len() == 1
-            && !racks.contains(&None)
-            && Racks::of(nodes.values()).limit(replication).is_some();
+        let are_racks_enough = Racks::of(nodes.values()).are_enough(replication.ack_quorum());
+        let is_one_rack = racks.len() == 1 && !racks.contains(&None) && are_racks_enough;
         let is_too_many = gone.len() >= replication.ack_quorum() && !is_one_rack;
         let doubt = is_too_many.then(|| Doubt::TooManyGone(gone.iter().cloned().collect()));
         for (name, node) in &mut nodes {
@@ -72,7 +71,13 @@ impl Attendance {
                         StorageRecord { disk: overview.disk, state: StorageState::Active, ..node.clone() };
                     *node = node.clone().restarted_as(started);
                 }
-                None if lost.contains(name) || gone.contains(name) => node.state = StorageState::Lost,
+                None if lost.contains(name) || gone.contains(name) => {
+                    // The copy may be older than its pledge, by which the cluster keeps the rule of two racks.
+                    if are_racks_enough && node.state == StorageState::Active && node.pledge.rack.is_none() {
+                        node.pledge.rack.clone_from(&node.rack);
+                    }
+                    node.state = StorageState::Lost;
+                }
                 None => {}
             }
         }

@@ -111,11 +111,12 @@ impl Roster {
 
     /// Whether some node waits for a witness of its join, or has a pledge that does not agree with the labels.
     pub fn needs_a_witness(&self, replication: Replication) -> bool {
-        let has_limit = self.racks.limit(replication).is_some();
+        let has_limit = self.racks.are_enough(replication.ack_quorum());
         let mut kept =
             self.nodes.values().flat_map(|node| &node.record).filter(|it| it.state != StorageState::Lost);
         kept.any(|it| {
-            it.standing.is_joining() || it.pledge.rack.as_ref() != it.rack.as_ref().filter(|_| has_limit)
+            let due = it.rack.as_ref().filter(|_| has_limit);
+            it.standing.is_joining() || (it.pledge.rack.as_ref() != due && !it.keeps_rack_rule())
         })
     }
 

@@ -208,6 +208,12 @@ impl Cluster {
         self.run();
     }
 
+    pub fn lift_rack_rule(&mut self) {
+        metadata_core::at_once(metadata_core::cluster::lift_rack_rule(&self.meta));
+        Vec::from_iter(self.brokers.keys().copied()).into_iter().for_each(|broker| self.tell(broker));
+        self.run();
+    }
+
     /// A broker starts, and claims the shard as its record now stands.
     pub fn claim(&mut self, name: Name) {
         self.starts += 1;

@@ -109,7 +109,7 @@ fn a_fourth_rack_stands_in_for_an_absent_one() {
 }
 
 #[test]
-fn a_third_rack_brings_the_limit_and_its_leaving_lifts_it() {
+fn a_third_rack_brings_the_limit_and_only_an_operator_lifts_it() {
     for state in [StorageState::Draining, StorageState::Lost] {
         let mut cluster = claimed(3, &["x/1", "x/2", "y/1"]);
         cluster.start("z/1");
@@ -117,6 +117,17 @@ fn a_third_rack_brings_the_limit_and_its_leaving_lifts_it() {
         assert_eq!(racks(&cluster), "xyz");
         cluster.set_state("z/1", state);
         cluster.wait(1_500);
+        assert_eq!(racks(&cluster), "-xy");
+
+        cluster.kill("y/1");
+        cluster.append("old", "a");
+        cluster.wait(20_000);
+        assert_eq!(cluster.confirmed("old"), [""; 0]);
+        cluster.lift_rack_rule();
+        cluster.wait(5_000);
+        assert_eq!(cluster.confirmed("old").len(), 1);
+        cluster.start("y/1");
+        cluster.wait(10_000);
         assert_eq!(racks(&cluster), "xxy");
     }
 }

@@ -70,6 +70,14 @@ pub async fn set_storage_state(
     .await
 }
 
+/// Lets one rack confirm alone again, if fewer than three are left. See [`ledger::racks`].
+pub async fn lift_rack_rule(store: &impl Store) -> Result<(), Error> {
+    for (name, _) in storage_nodes(store).await?.iter().filter(|(_, node)| node.keeps_rack_rule()) {
+        update_storage(store, name, |known| known?.lifting_rack_rule()).await?;
+    }
+    Ok(())
+}
+
 /// The right to begin or cancel one drain. It lapses if another is begun or cancelled first, so what was checked
 /// since it was taken still holds.
 #[derive(Clone, Copy, Debug)]

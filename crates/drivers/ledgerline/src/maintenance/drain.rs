@@ -28,7 +28,7 @@ pub struct Args {
     /// Put the node back into service.
     #[arg(long)]
     cancel: bool,
-    /// Do it although the cluster is then left with too few racks to outlive one.
+    /// Do it although the cluster is then left with too few racks to outlive one, and let one rack acknowledge alone.
     #[arg(long, conflicts_with = "cancel")]
     even_if_racks_are_too_few: bool,
 }
@@ -55,8 +55,11 @@ async fn begin(etcd: &Client, name: &str, may_give_up_racks: bool) -> Result<()>
         let (turn, known) = take_turn(etcd, name).await?;
         ensure_no_lost_history(etcd, name).await?;
         check_room(etcd, name, may_give_up_racks).await?;
-        check_seats_can_move(etcd, name).await?;
+        check_seats_can_move(etcd, name, may_give_up_racks).await?;
         if turn.set_state(etcd, name, &known, StorageState::Draining).await? {
+            if may_give_up_racks {
+                cluster::lift_rack_rule(etcd).await?;
+            }
             return Ok(());
         }
     }
@@ -96,11 +99,12 @@ async fn check_room(etcd: &Client, name: &str, may_give_up_racks: bool) -> Resul
         "a generation has {seats} seats, and only {others} other nodes are in service; add one first"
     );
     let layout = Layout::new(&nodes, etcd.settings().replication);
+    let shortfall = layout.shortfall_without(name, true);
     ensure!(
-        !layout.needs_seat_on(name),
+        !layout.needs_seat_on(name, may_give_up_racks || shortfall.is_some()),
         "the other racks have no room for the seats of {name}; add a node to its rack, or to a new one, first"
     );
-    if let Some(shortfall) = layout.shortfall_without(name).filter(|_| !may_give_up_racks) {
+    if let Some(shortfall) = shortfall.filter(|_| !may_give_up_racks) {
         bail!(
             "the cluster needs {name} to outlive a rack. {shortfall}. Add a node to its rack first, or run this \
              again with --even-if-racks-are-too-few"
@@ -110,7 +114,7 @@ async fn check_room(etcd: &Client, name: &str, may_give_up_racks: bool) -> Resul
 }
 
 /// Repair never leaves a message in one rack. Over uneven racks, that can pin a seat of a wide generation where it is.
-async fn check_seats_can_move(etcd: &Client, name: &str) -> Result<()> {
+async fn check_seats_can_move(etcd: &Client, name: &str, may_give_up_racks: bool) -> Result<()> {
     let replication = etcd.settings().replication;
     if replication.seats() <= SEATS_THAT_ALWAYS_MOVE {
         return Ok(());
@@ -120,6 +124,9 @@ async fn check_seats_can_move(etcd: &Client, name: &str) -> Result<()> {
     for (other, mut record) in cluster::storage_nodes(etcd).await? {
         if other == name {
             record.state = StorageState::Draining;
+        }
+        if may_give_up_racks {
+            record = record.clone().lifting_rack_rule().unwrap_or(record);
         }
         let presence = Presence { incarnation: record.incarnation, free_bytes: u64::MAX };
         roster.set_record(Time::default(), other.clone(), record);
@@ -165,7 +172,7 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
                 bar.set_length(most);
                 bar.set_position(most - left);
                 if moved_at.elapsed() > STALLED_AFTER {
-                    check_seats_can_move(etcd, name).await?;
+                    check_seats_can_move(etcd, name, false).await?;
                     bar.suspend(|| eprintln!("{}", stalled(open, closed)));
                     moved_at = Instant::now();
                 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use ledger::racks::Racks;
 use ledger::reconcile::Gap;
 use ledger::{Key, LedgerId, NodeName, StorageRecord, StorageState};
 use metadata::kv::Store;
@@ -33,14 +34,21 @@ pub struct Args {
     /// Do not have the other nodes read their copies first, which takes long if the node held terabytes.
     #[arg(long, requires = "even_if_data_is_lost")]
     without_looking: bool,
+    /// If fewer than three racks are left, let one of them acknowledge alone. The node may have been forgotten before.
+    #[arg(long, requires = "yes")]
+    even_if_racks_are_too_few: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let name = args.node.as_str();
     args.access.run(async |etcd| {
-        ensure_down(&etcd, name).await?;
         let nodes = cluster::storage_nodes(&etcd).await?;
-        if let Some(shortfall) = Layout::new(&nodes, etcd.settings().replication).shortfall_without(name) {
+        if args.even_if_racks_are_too_few && nodes.get(name).is_some_and(|node| node.state == StorageState::Lost) {
+            return lift_rack_rule(&etcd).await;
+        }
+        ensure_down(&etcd, name).await?;
+        let layout = Layout::new(&nodes, etcd.settings().replication);
+        if let Some(shortfall) = layout.shortfall_without(name, args.even_if_racks_are_too_few) {
             println!("The cluster needs {name} to outlive a rack, so start a new node there soon. {shortfall}.");
         }
         if !args.even_if_data_is_lost {
@@ -70,6 +78,9 @@ pub fn run(args: &Args) -> Result<()> {
             "{name} is forgotten. Keep its disk as it is until `ledgerline cluster verify` passes: if the node \
              ever starts on it, the others copy from it what they lack of closed generations."
         );
+        if args.even_if_racks_are_too_few {
+            lift_rack_rule(&etcd).await?;
+        }
         if !is_saved(&etcd, name).await? {
             println!(
                 "Too few storage nodes could save this now. If etcd is restored from an earlier backup before they \
@@ -78,6 +89,15 @@ pub fn run(args: &Args) -> Result<()> {
         }
         Ok(())
     })
+}
+
+async fn lift_rack_rule(etcd: &Client) -> Result<()> {
+    cluster::lift_rack_rule(etcd).await?;
+    match Racks::of(cluster::storage_nodes(etcd).await?.values()).shortfall(etcd.settings().replication) {
+        Some(shortfall) => println!("The rule of two racks is lifted. {shortfall}."),
+        None => println!("The cluster has enough racks, so the rule of two still holds."),
+    }
+    Ok(())
 }
 
 /// Waits until the node's record would outlive etcd. The cluster may need this command to go on at all, so it does not

@@ -1,12 +1,14 @@
 //! What operators' commands say about racks: whether the generations are spread over them, and what a node's
 //! leaving does to that.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledger::racks::{Rack, Racks, Spread};
-use ledger::{Key, NodeName, Replication, StorageState};
+use ledger::{Key, NodeName, Replication, StorageRecord, StorageState};
+use transport::Host;
 
 use super::copies::Nodes;
 use super::listed;
+use crate::cluster::racks;
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -41,6 +43,14 @@ impl<'a> Layout<'a> {
     /// Says what the racks give, and fails if a generation is in fewer than it should be.
     pub fn verify(&self, generations: &[Seated]) -> Result<()> {
         self.describe();
+        let active = self.nodes.values().filter(|node| node.state == StorageState::Active);
+        let machines =
+            active.filter_map(|node| Some((Host::with_port(&node.address).ok()?.0, node.rack.as_deref()?)));
+        if let Some(split) =
+            racks::find_split(machines).filter(|_| self.racks.limit(self.replication).is_some())
+        {
+            bail!(split);
+        }
         let faults: Vec<_> = generations.iter().filter_map(|seated| self.fault(seated)).collect();
         faults.iter().take(EXAMPLES_MAX).for_each(|fault| println!("{fault}"));
         ensure!(
@@ -90,22 +100,30 @@ impl<'a> Layout<'a> {
         is_faulty.then(|| format!("{key} is on {}", listed(nodes.iter().flatten().map(place))))
     }
 
-    fn racks_without(&self, name: &str) -> Racks {
-        Racks::of(self.nodes.iter().filter(|(other, _)| *other != name).map(|(_, node)| node))
+    /// What they would be once this node has left, and an operator has lifted the rule of two racks or has not.
+    fn racks_without(&self, name: &str, is_lifted: bool) -> Racks {
+        let leaving =
+            self.nodes.get(name).map(|node| StorageRecord { state: StorageState::Lost, ..node.clone() });
+        let others = self.nodes.iter().filter(|(other, _)| *other != name).map(|(_, node)| node);
+        let racks = Racks::of(others.chain(&leaving));
+        if is_lifted { racks.lifted() } else { racks }
     }
 
     /// What the cluster would be left with, if it can outlive a rack now and could not without this node.
-    pub fn shortfall_without(&self, name: &str) -> Option<String> {
+    pub fn shortfall_without(&self, name: &str, is_lifted: bool) -> Option<String> {
         self.racks.limit(self.replication)?;
-        self.racks_without(name).shortfall(self.replication)
+        let others = self.racks_without(name, is_lifted);
+        let is_worse =
+            self.racks.are_enough(self.replication.ack_quorum()) || others.count() < self.racks.count();
+        others.shortfall(self.replication).filter(|_| is_worse)
     }
 
     /// Whether the other nodes' racks would have no room for one of this node's seats.
     ///
     /// Repair moves one seat at a time, and never leaves a write set in one rack. So with striping, the last node of a
     /// rack may have a seat that no other can take, unless they have room for a whole generation.
-    pub fn needs_seat_on(&self, name: &str) -> bool {
-        let others = self.racks_without(name);
+    pub fn needs_seat_on(&self, name: &str, is_lifted: bool) -> bool {
+        let others = self.racks_without(name, is_lifted);
         let is_last = others.count() < self.racks.count();
         let seats = if is_last { self.replication.seats() } else { self.replication.write_quorum() };
         others.room_for(self.replication, seats) < self.racks.room_for(self.replication, seats)

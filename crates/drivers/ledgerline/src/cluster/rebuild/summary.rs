@@ -1,5 +1,6 @@
 //! What the operator is told before a rebuild changes anything.
 
+use ledger::racks::Racks;
 use metadata::rebuild::Plan;
 
 const EXAMPLES_MAX: usize = 10;
@@ -15,6 +16,10 @@ pub fn print(plan: &Plan) {
     );
     for name in &plan.attendance.gone {
         println!("The rebuild does without {name}, whose disk is lost, empty or damaged, or an old copy.");
+    }
+    let (racks, replication) = (Racks::of(plan.attendance.nodes.values()), plan.settings.replication);
+    if let Some(shortfall) = racks.limit(replication).and(racks.shortfall(replication)) {
+        println!("{shortfall}.");
     }
     for name in &plan.strayed {
         println!(
