@@ -210,6 +210,53 @@ def behind_a_firewall(folder):
         return site.metric("gateway_kernel", "gateway") == 0, "a message has passed through the gateway's relay"
 
 
+def answers_at(site, host, port):
+    """Whether the brokers' HTTP port answers the clients' machine there."""
+    call = f"import http.client as h; it = h.HTTPConnection('{host}', {port}, timeout=3); it.request('GET', '/ready'); it.getresponse()"
+    return PROCESSES.run([*site.machines[CLIENT].prefix, sys.executable, "-c", call], 60)[0]
+
+
+def firewall_keeps_a_port_shut(folder):
+    """The gateway puts its table back when that is flushed. Then a firewall starts that shuts the port for HTTP on input."""
+    with Site(folder, is_secured=False) as site:
+        site.up()
+        machine, port = site.machines[GATEWAY], site.nodes["gateway-0"]["ports"][-2]
+        require(site.metric("gateway_kernel", "gateway") == 1 and wait_until(lambda: answers_at(site, GATEWAY, port), 60), "nothing is forwarded")
+        machine.shell("nft flush ruleset")
+        if not wait_until(lambda: "ledgerline_" in machine.shell("nft list tables"), 60):
+            return False, "the table has not come back"
+        machine.shell("nft -f -", f"table inet other {{\n chain input {{\n type filter hook input priority 0\n tcp dport {port} drop\n }}\n }}\n")
+        if not wait_until(lambda: site.metric("gateway_kernel", "gateway") == 0, 60):
+            return False, "the kernel still forwards"
+        site.machines[CLIENT].shell(f"timeout 60 {os.environ['LEDGERLINE']} produce --url {site.url} scans hello")
+        return not answers_at(site, GATEWAY, port), "the other ports are relayed"
+
+
+def earlier_rules_go(folder):
+    """A gateway returns on one address and without its port for HTTP. It leaves a namesake port of another address alone."""
+    other = GATEWAY.rpartition(".")[0] + ".99"
+    with Site(folder, FORWARDING, is_secured=False) as site:
+        site.up()
+        machine, (first, *_, port, _) = site.machines[GATEWAY], site.nodes["gateway-0"]["ports"]
+        require(wait_until(lambda: answers_at(site, GATEWAY, port), 60), "nothing is forwarded")
+        site.kill("gateway")
+        config = site.folder / "gateway-0/config.toml"
+        config.write_text(re.sub(r"(?m)^broker_http.*", "", config.read_text()).replace(f"0.0.0.0:{first}", f"{GATEWAY}:{first}"))
+        site.up("gateway")
+        if answers_at(site, GATEWAY, port) or len(machine.shell("nft list tables").splitlines()) != 1:
+            return False, f"the earlier rules stay: {machine.shell('nft list tables')}"
+
+        foreign = f"--orig-src {CLIENT} --orig-dst {other} --proto tcp --sport 40000 --dport {first}"
+        machine.shell(f"conntrack --create {foreign} --dst-nat 172.17.0.2:80 --state ESTABLISHED --timeout 600")
+        site.kill("gateway")
+        site.up("gateway")
+        is_left_alone = other in machine.shell("conntrack --dump")
+        site.kill("gateway")
+        calls = [*site.machines[CLIENT].prefix, sys.executable, "-c", f"import socket; socket.create_connection(('{GATEWAY}', {first}), 3)"]
+        is_shut = wait_until(lambda: not PROCESSES.run(calls, 60)[0], 60, every=1)
+        return is_left_alone and is_shut, f"another's connection stays: {is_left_alone}; a stopped gateway's port shuts: {is_shut}"
+
+
 def relay_names_its_clients(folder):
     """The brokers list the gateway among their proxies. Devices get the header too, and HTTP, which would refuse it, does not."""
     with Site(folder, RELAYING, f'broker:proxies=["{GATEWAY}"]', is_secured=False, **{"mqtt-port": 1883}) as site:
@@ -226,4 +273,5 @@ CASES = by_name(
     *stalls.ALL,
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
     standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall, relay_names_its_clients,
+    firewall_keeps_a_port_shut, earlier_rules_go,
 )

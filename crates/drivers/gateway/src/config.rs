@@ -46,7 +46,8 @@ pub struct Config {
     #[serde_inline_default(NonZeroU16::new(Config::LANE_PORTS).unwrap())]
     lane_ports: NonZeroU16,
     /// Whether the kernel forwards the clients' packets, which costs far less CPU than relaying them. By default it does
-    /// where the gateway has the rights and the tools, and no firewall filters forwarded packets.
+    /// where the gateway has the rights and the tools, and its machine has no firewall. With `true`, a firewall's rules for
+    /// input do not apply to the gateway's ports.
     pub kernel: Option<bool>,
 }
 

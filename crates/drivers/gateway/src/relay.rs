@@ -2,6 +2,8 @@
 //!
 //! A relay holds one buffer for each direction, and reads no more until that is written, so TCP pushes back on the sender.
 //! When one side has gone, what it has sent is still passed on. That may be a device's goodbye, or a consumer's last acks.
+//!
+//! A relay ends with the broker's side. So the brokers' limits on callers who have not logged in bound the relays too.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use control::gateway::Plan;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -23,6 +25,9 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 /// Once one side has failed, the other has this long to take its last bytes.
 const LAST_BYTES_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// So many relays may outlast their brokers' sides at a time. To close at once resets a caller who is still sending, which
+/// can cost it the broker's last words.
+static LINGERING: Semaphore = Semaphore::const_new(256);
 
 /// The threads that relay, and what they share.
 #[derive(Clone)]
@@ -91,16 +96,25 @@ async fn pass_both_ways(
     (from_caller, to_caller): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
     (from_broker, to_broker): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
 ) {
-    let failure = Notify::new();
-    let both = async {
-        tokio::join!(pass(from_caller, to_broker, &failure), pass(from_broker, to_caller, &failure))
+    let (failure, has_caller_ended) = (Notify::new(), Notify::new());
+    let up = async {
+        pass(from_caller, to_broker, &failure).await;
+        has_caller_ended.notify_one();
+        future::pending().await
+    };
+    let down = async {
+        pass(from_broker, to_caller, &failure).await;
+        if let Ok(_place) = LINGERING.try_acquire() {
+            timeout(LAST_BYTES_PATIENCE, has_caller_ended.notified()).await.ok();
+        }
     };
     let patience = async {
         failure.notified().await;
         sleep(LAST_BYTES_PATIENCE).await
     };
     tokio::select! {
-        _ = both => {}
+        () = up => {}
+        () = down => {}
         () = patience => {}
     }
 }
@@ -135,5 +149,15 @@ mod tests {
         let (to_caller, _) = tokio::io::duplex(1);
         let (to_broker, _unread) = tokio::io::duplex(1);
         pass_both_ways((&b"goodbye"[..], to_caller), (&b"an order"[..], to_broker)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_relay_passes_the_brokers_last_words_on_and_ends_although_its_caller_stays() {
+        let (caller, mut at_caller) = tokio::io::duplex(100);
+        let relay = pass_both_ways(tokio::io::split(caller), (&b"goodbye"[..], tokio::io::sink()));
+        assert!(timeout(2 * LAST_BYTES_PATIENCE, relay).await.is_ok());
+        let mut heard = String::new();
+        at_caller.read_to_string(&mut heard).await.unwrap();
+        assert_eq!(heard, "goodbye");
     }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use control::gateway::{CHECK_EVERY, Gateway, Plan};
 use ledger::Incarnation;
@@ -14,17 +15,20 @@ use metadata::roster::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
 use transport::Clock;
 use transport::browser::Hosts;
 
 use crate::checks::{Outcome, check_for_ever};
-use crate::kernel::Kernel;
+use crate::kernel::{self, Kernel, Rules};
 use crate::relay::Relays;
 use crate::status::{Figures, Overview};
 use crate::{Config, Error};
 
 /// When so many outcomes wait, the checks do.
 const OUTCOMES_MAX: usize = 1024;
+/// How often a gateway that relays looks whether the kernel could forward after all.
+const REOPEN_EVERY: Duration = Duration::from_secs(30);
 
 /// Runs a gateway until it is told to stop. What its kernel forwards goes on after that.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -52,15 +56,18 @@ async fn serve(config: &Config) -> Result<(), Error> {
 
     let (plans, plan) = watch::channel(Plan::default());
     let relays = Relays::start(plan)?;
-    let mut ports = BTreeSet::new();
+    let rules =
+        Rules { listen: config.listen, ports: config.addresses()?.iter().map(|(_, it)| it.port()).collect() };
+    if let Err(reason) = kernel::withdraw_abandoned(&rules).await {
+        tracing::debug!(reason, "cannot look for the kernel's rules of earlier gateways");
+    }
     for (key, address) in config.addresses()? {
         let listener = bind(key, address)?;
         // Only now, so that binding has failed if the port was taken. The calls that reset idle clients share the port.
         socket2::SockRef::from(&listener).set_reuse_port(true)?;
         tokio::spawn(relays.clone().serve(address.port(), tokio::net::TcpListener::from_std(listener)?));
-        ports.insert(address.port());
     }
-    let mut kernel = open_kernel(config, ports).await?;
+    let mut kernel = open_kernel(config, &rules).await?;
 
     let client = config.etcd.connect(None).await?;
     let address = format!("{}:{}", config.advertise, config.http.port());
@@ -71,8 +78,10 @@ async fn serve(config: &Config) -> Result<(), Error> {
     tokio::spawn(probe(client.clone()));
     let (mut checks, mut outcomes) = Checks::new();
     let (mut gateway, clock) = (Gateway::new(config.entrances(), config.lane_ports()?), Clock::start());
-    let mut figures = Figures { uses_kernel: kernel.is_some(), ..Figures::default() };
+    let mut figures = Figures::default();
+    let mut next_look = Instant::now() + kernel::LOOK_EVERY;
     loop {
+        let mut is_followed = true;
         tokio::select! {
             fatal = client.fatal() => return Err(fatal.into()),
             never = &mut enrolled => match never {},
@@ -82,6 +91,10 @@ async fn serve(config: &Config) -> Result<(), Error> {
                 checks.follow(&gateway, config.advertise.as_str());
             }
             Some(outcome) = outcomes.recv() => checks.take(outcome, &mut gateway),
+            () = sleep_until(next_look), if config.kernel != Some(false) => {
+                is_followed = look_again(config, &rules, &mut kernel).await;
+                next_look = Instant::now() + if kernel.is_some() { kernel::LOOK_EVERY } else { REOPEN_EVERY };
+            }
         }
         while let Ok(outcome) = outcomes.try_recv() {
             checks.take(outcome, &mut gateway);
@@ -90,14 +103,15 @@ async fn serve(config: &Config) -> Result<(), Error> {
             continue;
         }
         let plan = gateway.plan();
-        if !figures.has_plan || *plans.borrow() != plan {
+        if !figures.has_plan || !is_followed || *plans.borrow() != plan {
             log_losses(&plans.send_replace(plan.clone()), &plan);
             if let Some(kernel) = &mut kernel {
                 figures.reset += kernel.follow(&plan, &checks.local).await.map_err(Error::Kernel)? as u64;
             }
         }
         let (brokers, lanes_without_port) = (gateway.well_brokers(), gateway.lanes_without_port());
-        figures = Figures { has_plan: true, brokers, lanes_without_port, relayed: relays.count(), ..figures };
+        let (uses_kernel, relayed) = (kernel.is_some(), relays.count());
+        figures = Figures { has_plan: true, uses_kernel, brokers, lanes_without_port, relayed, ..figures };
         overview.show(figures);
     }
 }
@@ -114,23 +128,50 @@ fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
     transport::bind(address).map_err(|error: io::Error| Error::Listen { key, address, error })
 }
 
-async fn open_kernel(config: &Config, ports: BTreeSet<u16>) -> Result<Option<Kernel>, Error> {
+async fn open_kernel(config: &Config, rules: &Rules) -> Result<Option<Kernel>, Error> {
     let opened = match config.kernel {
         Some(false) => Err("`kernel` is false".into()),
-        wish => Kernel::open(config.listen, ports, wish.is_some()).await,
+        _ => try_kernel(config, rules).await,
     };
     match opened {
-        Ok(kernel) => {
-            tracing::info!(name = config.name, listen = %config.listen, "the kernel forwards the gateway's ports");
-            Ok(Some(kernel))
-        }
+        Ok(kernel) => Ok(Some(kernel)),
         Err(reason) if config.kernel == Some(true) => Err(Error::Kernel(reason)),
         Err(reason) => {
-            tracing::warn!(name = config.name, reason, "the gateway relays by itself, which costs more CPU");
-            Kernel::withdraw(config.listen).await;
+            relay_instead(config, rules, &reason).await;
             Ok(None)
         }
     }
+}
+
+async fn try_kernel(config: &Config, rules: &Rules) -> Result<Kernel, String> {
+    let kernel = Kernel::open(rules.clone(), config.kernel.is_some()).await?;
+    tracing::info!(name = config.name, listen = %config.listen, "the kernel forwards the gateway's ports");
+    Ok(kernel)
+}
+
+async fn relay_instead(config: &Config, rules: &Rules, reason: &str) {
+    tracing::warn!(name = config.name, reason, "the gateway relays by itself, which costs more CPU");
+    // Rules that cannot be removed admit nobody once they are no longer renewed.
+    kernel::withdraw(rules).await.ok();
+}
+
+/// A firewall may start after the gateway, or remove its table. Returns false if the plan must be put into force anew.
+async fn look_again(config: &Config, rules: &Rules, kernel: &mut Option<Kernel>) -> bool {
+    let Some(in_use) = kernel else {
+        *kernel = try_kernel(config, rules).await.ok();
+        return kernel.is_none();
+    };
+    match in_use.obstacle().await {
+        Ok(None) => return in_use.renew().await,
+        Ok(Some(obstacle)) => {
+            *kernel = None;
+            relay_instead(config, rules, obstacle).await;
+        }
+        Err(reason) => {
+            tracing::warn!(reason, "cannot look at this machine's firewall, so new callers will be relayed")
+        }
+    }
+    true
 }
 
 fn log_losses(before: &Plan, now: &Plan) {

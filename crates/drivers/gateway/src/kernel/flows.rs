@@ -14,6 +14,7 @@ use std::time::Duration;
 use control::gateway::Route;
 use socket2::{Domain, Socket, Type};
 
+use super::rules::Rules;
 use super::tool::run;
 
 /// The kernel repeats a SYN after a second, in case the first or its answer was lost.
@@ -54,18 +55,27 @@ impl Flow {
     }
 }
 
-/// The routes of all the connections whose destination the kernel translates.
-pub async fn routes() -> Result<BTreeSet<Route>, String> {
+/// The routes of the connections that these rules have forwarded. Others may translate addresses on this machine too.
+pub async fn routes(rules: &Rules) -> Result<BTreeSet<Route>, String> {
     let listed = run("conntrack", &["--dump", "--proto", "tcp", "--dst-nat"], "").await?;
-    Ok(listed.lines().filter_map(Flow::parse).map(|flow| (flow.gateway.port(), flow.broker)).collect())
+    let flows = listed.lines().filter_map(Flow::parse);
+    let ends = BTreeSet::from_iter(flows.map(|flow| (flow.gateway, flow.broker)));
+    Ok(ends
+        .into_iter()
+        .filter(|&(called, _)| rules.cover(called))
+        .map(|(it, broker)| (it.port(), broker))
+        .collect())
 }
 
-/// Ends the connections along a route, and returns how many were open.
-pub async fn end((port, broker): Route) -> Result<usize, String> {
+/// Ends the gateway's connections along a route, and returns how many were open.
+pub async fn end(rules: &Rules, (port, broker): Route) -> Result<usize, String> {
     let (address, onward) = (broker.ip(), broker.port());
-    let filter = format!(
+    let mut filter = format!(
         "--delete --proto tcp --dst-nat --orig-port-dst {port} --reply-src {address} --reply-port-src {onward}"
     );
+    if !rules.listen.ip().is_unspecified() {
+        filter += &format!(" --orig-dst {}", rules.listen.ip());
+    }
     let deleted = run("conntrack", &Vec::from_iter(filter.split(' ')), "").await?;
     let open = deleted.lines().filter_map(Flow::parse).filter(|flow| flow.is_established);
     let calls = Vec::from_iter(open.map(|flow| flow.call_client()));
