@@ -8,11 +8,13 @@ Each broker went by its machine's clock, and only asked the others whether it mi
 
 ## The rule
 
-Every 10 s, and at once when its own clock is set, a broker asks each active storage node and each listed broker for its machine's clock. Release 0.1.0 answers that question too, so nothing depends on the cluster's level. Nodes with one host have one vote. On loopback each has its own, so that the rule can be tested.
+Every 10 s, or sooner in a small cluster, and at once when its own clock is set, a broker asks each active storage node and each listed broker for its machine's clock. Release 0.1.0 answers that question too, so nothing depends on the cluster's level. Nodes with one host have one vote. On loopback each has its own, so that the rule can be tested.
 
 That was 33,000 connections a second among 1,000 nodes. So beyond 64 machines, a broker whose time is borne out asks 32 of them, drawn anew each time. If at least 16 agree with it, and three quarters of those that answer, it asks no more. Otherwise, or if its own clock has moved by half a millisecond, it asks all. A sample never moves the time. Asking all less often was simpler, but a frozen machine would have stayed behind for 100 s.
 
 Let *m* be a majority of all machines, the silent ones included. If *m* have answered, the true time lies between the *m*-th latest and the *m*-th earliest answer, provided that most clocks are right. The broker keeps its time while that is within a second of those bounds, and otherwise moves it to the nearer bound. So it only ever moves towards the truth. If the machine's own clock agrees with both bounds, it takes that, since it knows it most exactly. When it takes another machine's, it dates that answer at the end of its round trip. At first it took the middle, and the promise check saw 2 of 5,719 delayed messages come a millisecond early.
+
+While too few answer to outvote one wrong clock, the time [comes with a span](bugs/one-clock-won-while-a-node-was-down.md), by whose two ends messages are dated and judged.
 
 A broker that has no time yet takes no shard and no device, is not ready, and stands aside as one without storage does. It also refuses the HTTP requests that date a message or name an age. The first version forgot those: an independent test had such a broker, a day fast, expire a message that was seconds old.
 

@@ -127,10 +127,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
 - [A forgotten storage node hides a broker's slow link](a-forgotten-node-hides-a-slow-broker.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
+- [A gateway kept callers that the broker had closed](a-relay-kept-callers-that-the-broker-had-closed.md)
 - [A gateway stops serving brokers that carry on without etcd](a-gateway-needs-etcd.md)
 - [A gateway that is cut off holds its clients](a-cut-off-gateway-holds-its-clients.md)
 - [A gateway's relay could drop a goodbye](a-relay-could-drop-a-goodbye.md)
 - [A gateway's restart gives lanes other ports](a-gateways-restart-moves-its-ports.md)
+- [A gateway's rules passed the firewall, and outlived their gateway](a-gateways-rules-passed-the-firewall.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
 - [A Go producer's return timed out, and a later send was stored ahead of a refused one](a-timed-out-return-let-a-straggler-pass.md)
 - [A grant on a topic reached too far, and lasted too long](a-grant-reached-too-far.md)
@@ -323,6 +325,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A scrub vouched for a volume that it had passed over](a-scrub-passed-over-a-volume.md)
 - [A second damaged entry beside the first was not reported](spreading-damage-was-not-reported.md)
 - [A second upload dropped what restore points needed](a-second-upload-dropped-trimmed-ledgers.md)
+- [A second `cluster init` turned security off, and moved running nodes](growing-a-cluster-turned-security-off.md)
 - [A seek by time in a feed also brings messages that were published earlier](a-feeds-seek-goes-by-the-brokers-time.md)
 - [A seek by time skipped messages when producers' clocks disagreed](seek-misled-by-a-slow-clock.md)
 - [A seek to a table's last row skipped it](a-seek-skipped-a-tables-last-row.md)
@@ -524,6 +527,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Five changes waited for some other commit](changes-waited-for-another-commit.md)
 - [Five kinds of memory were in no budget](memory-that-no-budget-saw.md)
 - [Flink's source skips the rest of a batch, and repeats after a reconnection](flinks-source-skips-and-repeats.md)
+- [Forgetting a rack ended the rule of two racks](forgetting-a-rack-ended-the-rule-of-two.md)
 - [Four excuses of the promise check were too wide](four-excuses-were-wide.md)
 - [Four faults inside Python's and C++'s client, which no broker can avoid](faults-inside-the-cpp-client.md)
 - [Four kinds of work over a shard's names took seconds in one turn](long-turns-over-names.md)
@@ -635,6 +639,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [One topic's rate held up other callers' publishes over HTTP](a-rate-held-up-other-callers.md)
 - [One unanswered upload stopped the backup for five minutes](an-unanswered-upload-stopped-the-backup.md)
 - [One wrong clock blinded the backup's age](one-wrong-clock-blinded-the-backups-age.md)
+- [One wrong clock won while a node was down](one-clock-won-while-a-node-was-down.md)
 - [Opening a batch froze the lane](opening-a-batch-froze-the-lane.md)
 - [Ordinary files and host names were misread](files-and-hosts-were-misread.md)
 - [Overlapping growths lost a subscription, or brought one back](overlapping-growths.md)
@@ -775,6 +780,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Without etcd, Kafka's clients were told that any name has one partition](without-etcd-any-name-had-one-partition.md)
 - [`--recover alone`, left behind, overwrote a healthy quorum](recover-alone-left-in-a-unit-file.md)
 - [`cluster init` dropped nodes from a larger cluster](init-dropped-nodes.md)
+- [`cluster init` put one machine into two racks](one-machine-was-in-two-racks.md)
 - [`cluster up` on a copy ran the original](a-copy-ran-the-original.md)
 - [`cluster up` started the old binary, so an upgrade seemed to work](up-started-the-old-binary.md)
 - [`cluster verify` passed with every storage node down](verify-passed-with-every-node-down.md)

@@ -44,6 +44,7 @@ impl Clock {
         Now {
             time: Time(self.monotonic_offset + elapsed),
             wall: WallTime((START.0 + elapsed / 1000).saturating_add_signed(self.wall_offset_millis)),
+            ..Now::default()
         }
     }
 

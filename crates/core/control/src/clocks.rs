@@ -5,6 +5,10 @@
 //!
 //! Each machine has one vote, and those that are silent count among all. Otherwise a machine that is cut off would be
 //! borne out by its own other nodes. See journal/agreed-time.md.
+//!
+//! While machines are down, the rest may be too few to outvote a wrong clock, which may be the broker's own. The offset
+//! then stays, and comes with [the span](Setting::earliest) in which the true one lies. Messages are dated by the end of
+//! that span, and nothing is dropped or delivered before its start.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,13 +19,16 @@ use smol_str::SmolStr;
 const TOLERANCE: i64 = 1_000_000;
 /// A time that may be further ahead than this drops no message, and clocks that leave more open give no first time.
 const DOUBT_MAX: i64 = 10_000_000;
+/// A sample confirms a time only if it is so near. A clock that drifts is then corrected long before it is a second off.
+const NEAR: i64 = 50_000;
 /// Between comparisons, a broker of a larger cluster asks only so many nodes, which it draws anew each time.
 pub const SAMPLE: usize = 32;
 
 /// Whether a [`SAMPLE`] shows no reason to ask all. A sample never moves the time, since a fast minority would sooner or later
 /// be most of one. If most clocks disagree with the offset, fewer than one in a hundred whole samples hides that.
 pub fn is_confirmed_by(offset: i64, sample: &[Reading]) -> bool {
-    let agreeing = sample.iter().filter(|it| it.clock.abs_diff(offset) <= TOLERANCE as u64).count();
+    let agreeing =
+        sample.iter().filter(|it| it.clock.abs_diff(offset) <= (NEAR + it.error_max) as u64).count();
     2 * agreeing >= SAMPLE && 4 * agreeing >= 3 * sample.len()
 }
 
@@ -55,6 +62,26 @@ pub struct Setting {
     pub offset: i64,
     /// Whether most of all clocks, or all outside one rack, have shown that it is not ahead. Until then no limit drops a message.
     pub is_borne_out: bool,
+    /// The least offset that may be the true one, if one machine's clocks are wrong. It is at most `offset`.
+    pub earliest: i64,
+    /// The greatest. It is at least `offset`.
+    pub latest: i64,
+}
+
+impl Setting {
+    fn new(offset: i64, is_borne_out: bool) -> Self {
+        Self { offset, is_borne_out, earliest: offset, latest: offset }
+    }
+
+    /// Whether limits may drop messages by this time.
+    pub fn is_trusted(self) -> bool {
+        self.is_borne_out && self.earliest == self.offset
+    }
+
+    /// Whether a clock that may be right is far from this time.
+    pub fn is_in_doubt(self) -> bool {
+        self.latest - self.earliest > TOLERANCE
+    }
 }
 
 /// Where the true time lies, if most of the voters' clocks are right.
@@ -89,6 +116,29 @@ impl Readings {
         Some(Setting { is_borne_out, ..setting })
     }
 
+    /// Gives a setting the span that these answers leave open. Without any, it keeps the one that it had.
+    ///
+    /// The broker's own vote is the setting, since a machine that was frozen is as wrong as one whose clock was set. Among three
+    /// votes or more, one alone widens nothing. Nor does an answer that was slow, unless it differs even so.
+    fn with_span(&self, setting: Setting) -> Setting {
+        let own = Reading { clock: setting.offset, error_max: 0 };
+        let votes = Vec::from_iter(self.others.values().flatten().copied().chain([own]));
+        if votes.len() < 2 {
+            return setting;
+        }
+        let wrong_max = (self.others.len() / 2).min(votes.len() - 2).max(1);
+        let sorted = |end: fn(&Reading) -> i64| {
+            let mut ends = Vec::from_iter(votes.iter().map(end));
+            ends.sort_unstable();
+            ends
+        };
+        let earliest = sorted(|it| it.clock + it.error_max)[votes.len() - 1 - wrong_max].min(setting.offset);
+        let latest = sorted(|it| it.clock - it.error_max)[wrong_max].max(setting.offset);
+        // Clocks are never quite in step. A time that gives way to so small a difference need not stop the limits.
+        let offset = if setting.offset - earliest <= TOLERANCE { earliest } else { setting.offset };
+        Setting { offset, earliest, latest, ..setting }
+    }
+
     /// A rack that is lost may have had most of the machines, and limits must go on without it.
     fn do_all_but_one_rack_bear_out(&self, offset: i64) -> bool {
         let silent = self.others.iter().filter(|(_, vote)| vote.is_none());
@@ -115,10 +165,17 @@ impl Readings {
     /// What most of all machines make of the `present` setting. It holds whatever the silent ones would say, so it can be
     /// asked before they have had their time.
     pub fn by_majority(&self, present: Option<Setting>) -> Option<Setting> {
-        let votes = self.votes();
-        let voters =
+        let mut votes = self.votes();
+        let mut voters =
             if probe::planted(Bug::SilentClocksDoNotCount) { votes.len() } else { self.others.len() + 1 };
-        let Some(bounds) = Bounds::of(votes, voters) else { return present };
+        // An even number can do without a vote and outvote as many wrong ones. So two of three others correct a frozen broker.
+        if voters > 2 && voters.is_multiple_of(2) {
+            votes.pop();
+            voters -= 1;
+        }
+        let Some(bounds) = Bounds::of(votes, voters) else {
+            return present.map(|present| self.with_span(present));
+        };
         // A broker that knows of no storage node yet is not alone in the world.
         if present.is_none() && self.storage_answers == 0 {
             return None;
@@ -128,10 +185,18 @@ impl Readings {
             _ if bounds.are_near(self.own) => self.own,
             Some(present) if bounds.allow(present.offset) => present.offset,
             Some(present) => self.never_ahead(bounds.nearest_to(present.offset)),
-            None => self.never_ahead(bounds.settle(self.own)?),
+            None => self.never_ahead(self.first_offset(bounds)?),
         };
         let was_borne_out = present.is_some_and(|present| present.is_borne_out && present.offset == offset);
-        Some(Setting { offset, is_borne_out: was_borne_out || offset <= bounds.earliest + DOUBT_MAX })
+        let is_borne_out = was_borne_out || offset <= bounds.earliest + DOUBT_MAX;
+        Some(self.with_span(Setting::new(offset, is_borne_out)))
+    }
+
+    /// The median of the votes, or the machine's own clock if that is about as good. `None` if they leave too much open.
+    fn first_offset(&self, bounds: Bounds) -> Option<i64> {
+        let votes = self.votes();
+        let voters = votes.len();
+        bounds.settle(Bounds::of(votes, voters)?.settle(self.own).unwrap_or(self.own))
     }
 
     /// A first setting by those that have answered, for when all have had their time and [most](Self::by_majority) have
@@ -148,7 +213,7 @@ impl Readings {
         }
         let voters = votes.len();
         let offset = self.never_ahead(Bounds::of(votes, voters)?.settle(self.own)?);
-        Some(Setting { offset, is_borne_out: false })
+        Some(self.with_span(Setting::new(offset, false)))
     }
 
     /// The offset to go by, when this vote has won. An answer may have been made at the end of its round trip, and a
@@ -200,7 +265,7 @@ mod tests {
     use super::*;
 
     const DAY: i64 = 86_400_000_000;
-    const RIGHT: Option<Setting> = Some(Setting { offset: 0, is_borne_out: true });
+    const RIGHT: Option<Setting> = Some(Setting { offset: 0, is_borne_out: true, earliest: 0, latest: 0 });
 
     /// Each of the others is a storage node on a machine of its own. The true offset is zero.
     fn readings(own: i64, others: &[Option<i64>]) -> Readings {
@@ -225,7 +290,7 @@ mod tests {
         for own in [DAY, -DAY] {
             assert_eq!(first(own, &[Some(0); 3]), RIGHT);
             assert_eq!(readings(own, &[Some(0); 3]).by_majority(RIGHT), RIGHT);
-            assert_eq!(readings(own, &[Some(own), None, None]).by_majority(RIGHT), RIGHT);
+            assert_eq!(readings(own, &[Some(own), None, None]).by_majority(RIGHT).unwrap().offset, 0);
             assert_eq!(first(own, &[Some(own), Some(0), Some(0)]).unwrap().offset, 0);
         }
     }
@@ -239,15 +304,15 @@ mod tests {
             readings.add(machine, true, Reading { clock: 300_000, error_max: 300_000 });
         }
         assert_eq!(readings.by_majority(None), RIGHT);
-        assert_eq!(readings.by_majority(Some(Setting { offset: DAY, is_borne_out: false })), RIGHT);
+        assert_eq!(readings.by_majority(Some(Setting::new(DAY, false))), RIGHT);
         assert_eq!(readings.by_those_present(2).unwrap().offset, 0);
     }
 
     #[test]
     fn a_broker_starts_with_most_nodes_absent_but_drops_nothing() {
         let others = [Some(5), Some(-5), None, None, None, None, None];
-        assert_eq!(first(0, &others), Some(Setting { offset: 0, is_borne_out: false }));
-        assert_eq!(first(DAY, &others), Some(Setting { offset: 5, is_borne_out: false }));
+        assert_eq!(first(0, &others), Some(Setting::new(0, false)));
+        assert_eq!(first(DAY, &others), Some(Setting::new(5, false)));
         assert_eq!(first(0, &[Some(0), None, None]), None, "it could not write either");
     }
 
@@ -283,7 +348,7 @@ mod tests {
 
     #[test]
     fn a_lone_machine_and_a_majority_are_followed() {
-        let later = Some(Setting { offset: DAY, is_borne_out: true });
+        let later = Some(Setting::new(DAY, true));
         assert_eq!(readings(DAY, &[]).by_majority(RIGHT), later);
         assert_eq!(readings(0, &[Some(DAY); 3]).by_majority(RIGHT), later);
     }
@@ -334,5 +399,44 @@ mod tests {
         assert!(holds());
         probe::plant(Some(Bug::SilentClocksDoNotCount));
         assert!(!holds());
+    }
+
+    #[test]
+    fn two_of_three_storage_nodes_correct_a_broker_that_was_frozen_or_starts_fast() {
+        let others = [Some(0), Some(0), None];
+        assert_eq!(readings(-DAY, &others).conclude(Some(Setting::new(-DAY, true)), 2), RIGHT);
+        assert_eq!(first(9_000_000, &others), RIGHT);
+        assert_eq!(first(9_000_000, &[Some(0), Some(0), None, None]), RIGHT);
+    }
+
+    /// Any one machine's clocks go wrong by any amount: its wall clock, or its steady one too, as when it is frozen.
+    #[test]
+    fn with_one_wrong_clock_and_any_machines_down_nothing_is_early() {
+        let mut dice = SmallRng::seed_from_u64(2);
+        for _ in 0..5000 {
+            let machines = dice.random_range(3..10);
+            let (wrong, mut setting) = (dice.random_range(0..machines), None::<Setting>);
+            for _ in 0..10 {
+                let bound = [900_000, 9_000_000, DAY][dice.random_range(0..3)];
+                let mut clocks = vec![0; machines];
+                clocks[wrong] = dice.random_range(-bound..bound);
+                if wrong == 0 && dice.random_bool(0.5) {
+                    setting = setting.map(|it| Setting::new(clocks[0], it.is_borne_out));
+                }
+                let mut others =
+                    Vec::from_iter(clocks[1..].iter().map(|&it| dice.random_bool(0.6).then_some(it)));
+                others[0] = Some(clocks[1]);
+                setting = readings(clocks[0], &others).conclude(setting, 1);
+                let Some(it) = setting else { continue };
+                assert!(it.earliest <= 0 && 0 <= it.latest, "{it:?} from {} and {others:?}", clocks[0]);
+                assert!(!it.is_trusted() || it.offset <= 0);
+            }
+        }
+    }
+
+    #[test]
+    fn two_machines_whose_clocks_are_a_little_apart_go_on_dropping() {
+        let setting = readings(0, &[Some(-3_000), None]).conclude(RIGHT, 2).unwrap();
+        assert!(setting.is_trusted() && (setting.offset, setting.latest) == (-3_000, 0));
     }
 }

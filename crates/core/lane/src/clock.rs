@@ -33,7 +33,7 @@ impl AwakeClock {
             self.asleep += (now.time - self.last_read).saturating_sub(self.pause_gap);
             self.last_read = now.time;
         }
-        Now { time: Time(self.last_read.0 - self.asleep.as_micros() as u64), wall: now.wall }
+        Now { time: Time(self.last_read.0 - self.asleep.as_micros() as u64), ..now }
     }
 
     /// How long ago its last long pause ended.

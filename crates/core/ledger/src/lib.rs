@@ -53,5 +53,5 @@ pub use record::{
 };
 pub use replication::{InvalidReplication, Replication, SeatSet};
 pub use tenure::Tenure;
-pub use time::{Now, Time, WallTime};
+pub use time::{ClockDoubt, Now, Time, WallTime};
 pub use timeouts::{LEASE, Timeouts};

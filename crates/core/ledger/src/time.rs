@@ -20,6 +20,31 @@ pub struct Now {
     pub time: Time,
     /// For what is stored or shown, such as the age of a message.
     pub wall: WallTime,
+    /// How far the true time may be from `wall`.
+    pub doubt: ClockDoubt,
+}
+
+/// By how many milliseconds other machines' clocks differ from a broker's time, when too few answer to tell who is wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockDoubt {
+    /// The true time may be so much earlier.
+    pub earlier: u64,
+    /// The true time may be so much later.
+    pub later: u64,
+}
+
+impl Now {
+    /// The time that has surely come. A delay ends by this one.
+    #[inline]
+    pub fn earliest(self) -> WallTime {
+        WallTime(self.wall.0.saturating_sub(self.doubt.earlier))
+    }
+
+    /// The time that has surely not passed. Whatever can expire is dated by this one, or it would expire early.
+    #[inline]
+    pub fn latest(self) -> WallTime {
+        WallTime(self.wall.0.saturating_add(self.doubt.later))
+    }
 }
 
 impl Time {

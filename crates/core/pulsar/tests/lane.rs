@@ -301,7 +301,11 @@ fn pass(
     seconds: RangeInclusive<u64>,
     inputs: impl IntoIterator<Item = Input>,
 ) {
-    let at = |tenth| Now { time: ledger::Time(tenth * 100_000), wall: ledger::WallTime(tenth * 100) };
+    let at = |tenth| Now {
+        time: ledger::Time(tenth * 100_000),
+        wall: ledger::WallTime(tenth * 100),
+        ..Now::default()
+    };
     let last = seconds.end() * 10 + 9;
     (seconds.start() * 10..=last).for_each(|tenth| server.flush(at(tenth), port));
     let end = at(last);

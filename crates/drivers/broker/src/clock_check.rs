@@ -15,7 +15,11 @@ use tokio::sync::{Notify, watch};
 use transport::{Clock, Host};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const COMPARE_EVERY: Duration = Duration::from_secs(10);
+/// A machine that was frozen finds that out only by a comparison, so a broker asks as often as this cost allows.
+const PAUSE_FOR_EACH_NODE: Duration = Duration::from_millis(200);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// Between complaints, and before the first.
+const QUIET: Duration = Duration::from_secs(10);
 /// Between comparisons that have long had no majority.
 const RETRY: Duration = Duration::from_secs(1);
 /// An answer is off by half of this at most.
@@ -88,19 +92,22 @@ impl ClockCheck {
         self.setting.subscribe().wait_for(Option::is_some).await.expect("the sender lives in `self`");
     }
 
-    /// Whether most of all clocks have borne that time out.
+    /// Whether most of all clocks have borne that time out, and none that may be right is behind it.
     pub fn is_trusted(&self) -> bool {
-        self.setting.borrow().is_some_and(|setting| setting.is_borne_out)
+        self.setting.borrow().is_some_and(Setting::is_trusted)
     }
 
     async fn compare_for_ever(self: Arc<Self>) -> Infallible {
-        let mut quiet_until = Instant::now() + COMPARE_EVERY;
+        let (mut quiet_until, mut next_warning) = (Instant::now() + QUIET, Instant::now());
         loop {
             let compared = Clock::offset_of_machine();
             self.compare(compared).await;
+            if next_warning <= Instant::now() && self.warn(compared) {
+                next_warning = Instant::now() + QUIET;
+            }
             if self.is_trusted() {
                 self.until_in_doubt(compared).await;
-                quiet_until = Instant::now() + COMPARE_EVERY;
+                quiet_until = Instant::now() + QUIET;
                 continue;
             }
             let is_overdue = quiet_until <= Instant::now();
@@ -121,7 +128,8 @@ impl ClockCheck {
     async fn until_in_doubt(&self, compared: i64) {
         let moved = || Clock::offset_of_machine().abs_diff(compared);
         loop {
-            let due = Instant::now() + COMPARE_EVERY;
+            let nodes = self.addresses().as_ref().map_or(0, BTreeMap::len).max(1);
+            let due = Instant::now() + PAUSE_MAX.min(PAUSE_FOR_EACH_NODE * nodes as u32);
             while Instant::now() < due && moved() <= STEP_MIN {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
@@ -136,7 +144,9 @@ impl ClockCheck {
             .map(|(_, (address, _))| (machine_of(address), address.clone()))
             .filter(|(machine, _)| *machine != self.machine)
             .collect();
-        let Some(setting) = self.setting.borrow().filter(|_| machines.len() > 2 * SAMPLE) else {
+        let Some(setting) =
+            self.setting.borrow().filter(|it| machines.len() > 2 * SAMPLE && !it.is_in_doubt())
+        else {
             return false;
         };
         let sample = machines.values().sample(&mut rand::rng(), SAMPLE);
@@ -161,23 +171,36 @@ impl ClockCheck {
             readings.add(&machine, is_storage, clock);
             // A broker that has just started need not wait for nodes that are silent.
             if self.setting.borrow().is_none() {
-                self.go_by(readings.by_majority(None), own);
+                self.go_by(readings.by_majority(None));
             }
         }
         let present = *self.setting.borrow();
-        self.go_by(readings.conclude(present, self.ack_quorum), own);
+        self.go_by(readings.conclude(present, self.ack_quorum));
     }
 
-    fn go_by(&self, setting: Option<Setting>, own: i64) {
-        let Some(Setting { offset, .. }) = setting else { return };
-        if offset.abs_diff(own) > PATIENCE.as_micros() as u64 {
-            let seconds = (own - offset) / 1_000_000;
+    fn go_by(&self, setting: Option<Setting>) {
+        let Some(Setting { offset, earliest, latest, .. }) = setting else { return };
+        Clock::set_offset(offset, earliest..=latest);
+        self.setting.send_replace(setting);
+    }
+
+    /// Returns whether there was anything to warn of.
+    fn warn(&self, own: i64) -> bool {
+        let Some(setting) = *self.setting.borrow() else { return false };
+        let is_own_wrong = setting.offset.abs_diff(own) > PATIENCE.as_micros() as u64;
+        if setting.is_in_doubt() {
+            let seconds = (setting.latest - setting.earliest) / 1_000_000;
+            tracing::warn!(
+                "the clocks differ by {seconds} s, and too few nodes answer to tell which is wrong, so messages may expire \
+                 or end their delays late by that"
+            );
+        } else if is_own_wrong {
+            let seconds = (own - setting.offset) / 1_000_000;
             tracing::warn!(
                 "this machine's clock differs by {seconds:+} s from most nodes', so the broker does not go by it"
             );
         }
-        Clock::set_offset(offset);
-        self.setting.send_replace(setting);
+        setting.is_in_doubt() || is_own_wrong
     }
 
     fn addresses(&self) -> MutexGuard<'_, Option<BTreeMap<(bool, NodeName), Peer>>> {

@@ -3,15 +3,20 @@
 //! Once a broker has [set](Clock::set_offset) its time, the wall time of the whole process is the time since boot plus that
 //! offset. The machine's wall clock is then only one of the votes on it.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use ledger::{Now, Time, WallTime};
+use ledger::{ClockDoubt, Now, Time, WallTime};
 use rustix::time::{ClockId, clock_gettime};
 
 const UNSET: i64 = i64::MIN;
 /// In microseconds, so that a time which agrees with the machine's shows the same millisecond.
 static OFFSET: AtomicI64 = AtomicI64::new(UNSET);
+/// The offsets of the earliest and the latest time that may be the true one. Each stands by itself, so a thread that reads
+/// them while they are being set still gets a bound that was true at some comparison.
+static EARLIEST: AtomicI64 = AtomicI64::new(i64::MAX);
+static LATEST: AtomicI64 = AtomicI64::new(i64::MIN);
 
 /// Copies of a clock agree with each other.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +34,11 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        Now { time: self.time(), wall: WallTime(Self::wall().as_millis() as u64) }
+        let offset = OFFSET.load(Relaxed);
+        let millis = |micros: i64| if offset == UNSET { 0 } else { (micros.max(0) as u64).div_ceil(1000) };
+        let earlier = millis(offset.saturating_sub(EARLIEST.load(Relaxed)));
+        let doubt = ClockDoubt { earlier, later: millis(LATEST.load(Relaxed).saturating_sub(offset)) };
+        Now { time: self.time(), wall: WallTime(Self::wall_at(offset).as_millis() as u64), doubt }
     }
 
     /// The wall time, once a broker has set it. Whatever dates a message, or drops one by its age, must use this.
@@ -38,7 +47,11 @@ impl Clock {
     }
 
     fn wall() -> Duration {
-        match OFFSET.load(Relaxed) {
+        Self::wall_at(OFFSET.load(Relaxed))
+    }
+
+    fn wall_at(offset: i64) -> Duration {
+        match offset {
             UNSET => Self::of_machine(),
             offset => {
                 Duration::from_micros((Self::since_boot().as_micros() as u64).saturating_add_signed(offset))
@@ -61,8 +74,11 @@ impl Clock {
         (0..3).map(read).min().expect("there were three").1
     }
 
-    /// From now on the process's wall time is so many microseconds ahead of the time since boot.
-    pub fn set_offset(offset: i64) {
+    /// From now on the process's wall time is so many microseconds ahead of the time since boot. The true time has one
+    /// of the `possible` offsets.
+    pub fn set_offset(offset: i64, possible: RangeInclusive<i64>) {
+        EARLIEST.store(*possible.start(), Relaxed);
+        LATEST.store(*possible.end(), Relaxed);
         OFFSET.store(offset, Relaxed);
     }
 

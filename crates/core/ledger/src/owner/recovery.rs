@@ -245,7 +245,7 @@ impl Recovery {
         };
         let extra =
             extra_holders(self.replication, &self.generation.seats, &decision.recovered, &done_by, admit)?;
-        Some(self.generation.close(decision.ends.clone(), extra, env.now.wall))
+        Some(self.generation.close(decision.ends.clone(), extra, env.now.latest()))
     }
 }
 

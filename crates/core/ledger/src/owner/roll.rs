@@ -311,7 +311,7 @@ impl Roller {
             return Err(Loss::Superseded(found.map(Box::new)));
         }
         let open = writer.generation();
-        let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.wall);
+        let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.latest());
         let besides = if self.follows_loss {
             Besides::SkipAfterLoss
         } else {

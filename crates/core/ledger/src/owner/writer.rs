@@ -247,7 +247,7 @@ impl Writer {
     }
 
     fn send_unsent(&mut self, env: &mut Env) {
-        self.time = self.time.max(AppendTime(env.now.wall.0));
+        self.time = self.time.max(AppendTime(env.now.latest().0));
         self.unsent = self.unsent.max(self.first_pending);
         self.never_sent = self.end();
         while self.unsent < self.never_sent {

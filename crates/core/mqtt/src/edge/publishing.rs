@@ -96,7 +96,7 @@ impl Publishing {
             );
             return Err(Refusal::new(Code::TopicNameInvalid, reason));
         }
-        let body = body_of(entry_of(publish, session, cx.lane.now().wall));
+        let body = body_of(entry_of(publish, session, cx.lane.now().latest()));
         if body.exceeds(self.message_bytes_max) {
             let reason = format!("a message may have {} bytes at most", self.message_bytes_max);
             return Err(Refusal::new(Code::PacketTooLarge, reason));

@@ -152,7 +152,7 @@ impl Visit<'_, '_> {
                 self.list_topic_of(&due);
                 let mut publication = due.will.publication.clone();
                 publication.entry =
-                    body_of(publication.entry).with_publish_time(self.store.now().wall.0).bytes;
+                    body_of(publication.entry).with_publish_time(self.store.now().latest().0).bytes;
                 let ask = GuestAsk::Publish { settled: 0, first: 0, publications: vec![publication] };
                 return self.ask_for_will(&due, TopicAsk::As { guest, epoch, ask });
             }

@@ -376,3 +376,30 @@ fn an_owner_whose_confirmation_took_longer_than_the_time_to_live_delivers_only_a
         assert_eq!([at_once, rig.received(A)].concat(), [0]);
     }
 }
+
+#[test]
+fn what_an_owner_stores_while_its_clock_may_be_late_does_not_expire_when_the_clock_leaps() {
+    let mut rig = rig();
+    let retention = Retention { ttl_seconds: Some(60), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    (rig.now.wall.0, rig.now.doubt.later) = (rig.now.wall.0 - HOUR, HOUR);
+    publish_at(&mut rig, 0);
+    (rig.now.wall.0, rig.now.doubt.later) = (rig.now.wall.0 + HOUR, 0);
+    rig.wait(59_000);
+    assert_eq!(rig.unacked(), [0]);
+    rig.wait(2_000);
+    assert_eq!(rig.unacked(), [0; 0]);
+}
+
+#[test]
+fn an_owner_whose_clock_may_be_ahead_ends_no_delay_early() {
+    let mut rig = rig();
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    let due = rig.now.wall.0 as i64 + 5_000;
+    (rig.now.wall.0, rig.now.doubt.earlier) = (rig.now.wall.0 + 9_000, 9_000);
+    rig.fill_with(1, |_, metadata| metadata.deliver_at = Some(due));
+    rig.wait(4_999);
+    assert_eq!(rig.received(A), [0; 0]);
+    rig.wait(1);
+    assert_eq!(rig.received(A), [0]);
+}

@@ -85,7 +85,7 @@ impl Rig {
         tune(&mut tuning);
         let (mut log, mut outbox, mut shared) =
             (MemoryLog::default(), Outbox::default(), Shared::new(tuning, 1024, [0; 32]));
-        let now = Now { time: Time(0), wall: WallTime(1_000_000) };
+        let now = Now { time: Time(0), wall: WallTime(1_000_000), ..Now::default() };
         let mut waitlist = Waitlist::default();
         let cx = &mut Context {
             now,
@@ -229,6 +229,7 @@ impl Rig {
         self.now = Now {
             time: self.now.time + Duration::from_millis(millis),
             wall: WallTime(self.now.wall.0 + millis),
+            ..self.now
         };
         if self.topics.deadline() <= self.now.time {
             self.with(|_, _| {});

@@ -80,7 +80,11 @@ impl Coordinator {
         reminders
     }
 
-    fn aged_blocks(&mut self, memory_millis: u64, Now { time, wall: now }: Now) -> Vec<CoordinatorRecord> {
+    fn aged_blocks(
+        &mut self,
+        memory_millis: u64,
+        Now { time, wall: now, .. }: Now,
+    ) -> Vec<CoordinatorRecord> {
         let (mut changes, mut retired_bytes) = (Vec::new(), 0);
         let age = |time: WallTime| now.0.saturating_sub(time.0);
         for (&first, block) in self.blocks.iter_mut().rev() {

@@ -112,7 +112,7 @@ pub fn join(
     let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
     let batch_size_before = partition.entries.last_batch_size;
     let cached = &mut cx.shared.stats.tail_cache_bytes;
-    let offset = partition.entries.push(position, stored.bytes.len(), entry, cx.now.wall, cached);
+    let offset = partition.entries.push(position, stored.bytes.len(), entry, cx.now.latest(), cached);
     if let Some(chunk) = chunk {
         partition.producers.uploads.get_or_insert_default().track_from(offset);
         partition.note_chunk(offset, &chunk, cx.shared.level);

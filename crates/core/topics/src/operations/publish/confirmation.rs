@@ -68,7 +68,7 @@ fn store(
         position,
         entry.body.bytes.len(),
         entry,
-        cx.now.wall,
+        cx.now.latest(),
         &mut cx.shared.stats.tail_cache_bytes,
     );
     if let Some(chunk) = chunk {

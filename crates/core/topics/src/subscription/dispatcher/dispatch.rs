@@ -253,7 +253,7 @@ impl Dispatcher {
             return;
         }
         let slot = parts.slot_of(entry);
-        if self.must_wait(parts, entry, round.cx.now.wall) {
+        if self.must_wait(parts, entry, round.cx.now.earliest()) {
             self.delay(Delayed { due: entry.summary.deliver_at, offset, slot }, round);
         } else if !self.stall.as_ref().is_some_and(|stall| stall.forgets(slot)) {
             self.send_or_park(parts, anyone, offset, slot, entry, round);

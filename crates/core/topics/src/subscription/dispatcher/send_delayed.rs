@@ -80,10 +80,10 @@ impl Dispatcher {
         let later = delays
             .index
             .next_due()
-            .and_then(|due| due.0.checked_sub(now.wall.0))
+            .and_then(|due| due.0.checked_sub(now.earliest().0))
             .filter(|&millis| millis > 0);
         round.wake_after(later.map_or(CLOCK_POLL, Duration::from_millis).min(CLOCK_POLL));
-        if !delays.is_behind(now.wall) {
+        if !delays.is_behind(now.earliest()) {
             delays.fetcher.cancel(round.reads, round.cx);
         }
         if delays.charged == 0 && delays.released.is_empty() {
@@ -135,7 +135,7 @@ impl Dispatcher {
         parts: &Parts,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<(Offset, Slot)> {
-        let now = round.cx.now.wall;
+        let now = round.cx.now.earliest();
         loop {
             let delays = self.delays.as_mut()?;
             let shared = &mut *round.cx.shared;

@@ -1,0 +1,15 @@
+# One wrong clock won while a node was down
+
+**Found by** two model testers.
+
+**How it showed.** One of three storage nodes was down. A broker whose machine had been frozen for an hour kept its late time against two right clocks, and dated orders by it. When the third node returned, its time leapt, and 10 of 10 orders with 600 s to live expired. A broker that started 9 s fast delivered a delayed message 9 s early. With every node up, a clock that was under a second wrong was believed.
+
+**Cause.** With a bare majority, the broker's own clock was one of the bounds, so any time was allowed. One time cannot be safe for both uses anyway: a message must be dated no earlier than the truth, and judged no later.
+
+**Fix.** A broker's time comes with the span in which the truth lies if any one machine is wrong, its own included. Whatever can expire is dated by the span's end. Delays end by its start. Limits drop nothing while the start is over a second before the broker's time, and the time gives way to a smaller difference. The span is empty while three machines answer and two of them agree with the broker. Besides, an even number of machines is counted without the broker's own vote, which outvotes as many wrong clocks, and a first time is the median of the answers.
+
+**What is left.** A broker learns that it was frozen only from a comparison. Those now come every 200 ms for each node of the cluster, and at least every 10 s. A broker that still owns shards after a freeze, as the only one does, can date messages by its late time until then.
+
+**Cost.** A broker asks five clocks a second, where one in a small cluster asked fewer than one. While two machines disagree and no third answers, messages expire or end their delays late by the difference, and if the other clock is behind, a subscription waits at an expired message.
+
+**Tests.** `with_one_wrong_clock_and_any_machines_down_nothing_is_early` and `two_of_three_storage_nodes_correct_a_broker_that_was_frozen_or_starts_fast` check the rule. Two tests at the end of `pulsar/src/tests/clocks.rs` check that topics use the span.
