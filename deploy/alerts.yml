@@ -177,6 +177,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been missing copies for an hour"
 
+      - alert: CopiesMissing
+        expr: max(ledgerline_storage_generations_short) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some messages have had a copy too few for an hour, and repair has no node for it"
+
       - alert: CopiesInTooFewRacks
         expr: sum(ledgerline_storage_generations_badly_spread) > 0
         for: 15m

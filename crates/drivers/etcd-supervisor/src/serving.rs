@@ -22,7 +22,7 @@ const VOUCH_EVERY: Duration = Duration::from_millis(50);
 /// A member that has lost its quorum says so itself, by naming no leader.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum. Each wakes every member.
-const PROVE_QUORUM_EVERY: Duration = Duration::from_secs(3);
+pub const PROVE_QUORUM_EVERY: Duration = Duration::from_secs(3);
 
 /// Converts the records that an earlier build has written, and tells how many it has read so far. It runs once etcd has
 /// a quorum, before the member itself reads any.
@@ -118,7 +118,9 @@ async fn keep_vouching(state: &State, local: &Endpoints, cluster: ledger::Cluste
         {
             note_cluster(config, settings.value.id);
         }
+        let asked_at = Instant::now();
         let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
+        state.facts().proven_at = vouched.is_ok().then_some(asked_at);
         proven = term
             .filter(|_| matches!(vouched, Ok(true)))
             .map(|term| (term, Instant::now() + PROVE_QUORUM_EVERY));

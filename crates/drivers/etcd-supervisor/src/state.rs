@@ -1,7 +1,7 @@
 //! What a member says of itself over HTTP: to operators, and to the other members.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use transport::status::axum::routing::get;
@@ -13,6 +13,8 @@ use crate::release::Release;
 use crate::{Config, origin, wal};
 
 pub const REPORT_PATH: &str = "/member";
+/// Twice the time between two proofs.
+const PROOF_LASTS: Duration = crate::serving::PROVE_QUORUM_EVERY.saturating_mul(2);
 
 /// The answer to `GET /member`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct Facts {
     /// Its etcd joined a store that had kept running, or a roll call has begun since it started.
     pub is_unbroken: bool,
     pub waiting_for: Option<String>,
+    /// When a read last went through a quorum.
+    pub proven_at: Option<Instant>,
     pub leader: bool,
     pub is_defragmenting: bool,
     /// A certificate has been revoked, and this run of etcd may still have its connections.
@@ -62,6 +66,15 @@ pub struct Facts {
     pub database_bytes: u64,
     pub used_bytes: u64,
     pub revision: u64,
+}
+
+impl Facts {
+    /// A member that was paused may have been removed meanwhile, so its last proof counts only for a while.
+    fn readiness(&self, now: Instant) -> Result<(), String> {
+        let is_proven = self.proven_at.is_some_and(|at| now.saturating_duration_since(at) < PROOF_LASTS);
+        let obstacle = self.waiting_for.as_deref().or((!is_proven).then_some("a quorum"));
+        obstacle.map_or(Ok(()), |what| Err(format!("waiting for {what}")))
+    }
 }
 
 impl State {
@@ -117,7 +130,7 @@ impl State {
 
 impl Status for State {
     fn ready(&self) -> Result<(), String> {
-        self.facts().waiting_for.as_ref().map_or(Ok(()), |what| Err(format!("waiting for {what}")))
+        self.facts().readiness(Instant::now())
     }
 
     fn metrics(&self, metrics: &mut Metrics) {
@@ -126,7 +139,7 @@ impl Status for State {
         metrics.gauge(
             "meta_ready",
             "Whether it serves linearizable reads",
-            facts.waiting_for.is_none().into(),
+            facts.readiness(Instant::now()).is_ok().into(),
         );
         let help = "Whether it must be restarted to close the connections of a revoked certificate";
         metrics.gauge("meta_needs_restart", help, facts.has_uncut_connections.into());
@@ -134,5 +147,17 @@ impl Status for State {
         metrics.gauge("meta_database_bytes", "The size of etcd's database", facts.database_bytes);
         metrics.gauge("meta_database_used_bytes", "How much of that is in use", facts.used_bytes);
         metrics.gauge("meta_revision", "The store's revision", facts.revision);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_wakes_from_a_pause_is_not_ready_until_it_has_reached_a_quorum() {
+        let paused = Instant::now();
+        let facts = Facts { proven_at: Some(paused), ..Facts::default() };
+        assert!(facts.readiness(paused).is_ok() && facts.readiness(paused + PROOF_LASTS).is_err());
     }
 }

@@ -21,7 +21,8 @@ pub async fn stay_enrolled(
 ) -> Infallible {
     loop {
         // Whatever keeps this from working, the node's readiness says it.
-        let is_entered = roster::enter(store, role, node, peers).await.is_ok();
+        let is_entered = roster::enter(store, role, node, peers).await.is_ok()
+            && roster::enter_earlier_brokers(store).await.is_ok();
         tokio::time::sleep(if is_entered { LOOK_EVERY } else { RETRY_AFTER }).await;
     }
 }

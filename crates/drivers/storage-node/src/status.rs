@@ -94,6 +94,9 @@ async fn petition(State(status): State<Arc<NodeStatus>>, body: String) -> impl I
 async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
     let reconciling = status.serving.get().map(|(.., reconciling)| reconciling);
     let progress = reconciling.map(|reconciling| reconciling.progress()).unwrap_or_default();
+    if let Err(obstacle) = status.ready() {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("not caught up: {obstacle}\n"));
+    }
     if reconciling.is_some_and(|reconciling| reconciling.is_caught_up()) {
         return (StatusCode::OK, "caught up\n".to_owned());
     }
@@ -216,6 +219,7 @@ impl Status for NodeStatus {
             "Room left before the node is full, which is less by its reserve",
             stats.usable_bytes,
         );
+        gauge("ready", "Whether /ready answers 200", self.ready().is_ok().into());
         gauge("full", "1 while at most the reserve is free", stats.full.into());
         let histogram = directory.latency.histogram.clone();
         metrics.add("storage_journal_sync_seconds", "Time to write and sync one batch", histogram);

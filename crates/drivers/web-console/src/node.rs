@@ -30,6 +30,8 @@ pub struct Node {
     now: Option<(Instant, Sample)>,
     then: Option<(Instant, Sample)>,
     level_at: Option<Instant>,
+    /// When a broker last had shards with holes, and how many.
+    holes: Option<(Instant, u64)>,
     /// It falls as a storage node's files grow.
     filling: Forecast,
 }
@@ -46,7 +48,7 @@ impl Node {
         };
         self.is_being_visited = false;
         self.is_silent = false;
-        self.connection = Some(connection);
+        self.connection = connection;
         self.bulletin = bulletin;
         self.read(at, sample);
     }
@@ -57,6 +59,10 @@ impl Node {
         }
         if let Some(stored) = sample.get("storage_stored_bytes") {
             self.filling.note(at, u64::MAX - stored as u64);
+        }
+        match sample.get("broker_shards_with_holes") {
+            Some(shards) if shards > 0.0 => self.holes = Some((at, shards as u64)),
+            _ => _ = self.holes.take_if(|(seen, _)| at - *seen > 2 * SETTLING),
         }
         self.then = self.now.replace((at, sample));
     }
@@ -100,6 +106,11 @@ impl Node {
     pub fn behind(&self) -> u64 {
         let is_settling = self.level_at.is_some_and(|at| at.elapsed() < SETTLING);
         self.gauge("storage_generations_behind").filter(|_| !is_settling).unwrap_or(0)
+    }
+
+    /// The shards of a broker in which a seat lacks entries. They count until a storage node would call them [behind](Self::behind).
+    pub fn holes(&self) -> u64 {
+        self.holes.map_or(0, |(_, shards)| shards)
     }
 
     /// A counter's growth in a second.

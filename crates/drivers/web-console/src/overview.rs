@@ -99,6 +99,7 @@ impl Survey {
         let state = match node.gauge("storage_caught_up") {
             _ if record.state == StorageState::Lost => "lost",
             _ if node.is_silent => "silent",
+            _ if node.gauge("storage_ready") == Some(0) => "not ready",
             _ if record.state == StorageState::Draining => "draining",
             _ if node.gauge("storage_full") == Some(1) => "full",
             Some(1) if node.behind() > 0 => "repairing",

@@ -33,6 +33,10 @@ pub struct Survey {
     pub replication: Replication,
     pub records: Records,
     pub nodes: BTreeMap<(Role, NodeName), Node>,
+    /// The members with their etcd's own `host:port`, while none is on the roster, as none of release 0.1.0 is.
+    pub unrostered_members: Vec<(NodeName, String)>,
+    /// Neither the roster nor etcd has named them.
+    pub are_members_unknown: bool,
     pub repair: Repair,
     pub history: VecDeque<Moment>,
 }

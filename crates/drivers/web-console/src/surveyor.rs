@@ -16,7 +16,7 @@ use crate::Console;
 use crate::lock::lock;
 use crate::node::{Node, Role};
 use crate::survey::{PULLED, Survey};
-use crate::visit::{Visit, visit};
+use crate::visit::{Visit, visit, visit_etcd};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A slower visit counts in a later round, so that a hung node does not freeze the page.
@@ -56,8 +56,9 @@ impl Console {
         let mut survey = Survey { replication: store.settings().replication, ..Survey::default() };
         let (mut visits, mut viewed_at) = (Visits::new(), Instant::now());
         while viewed_at.elapsed() < LINGER {
-            let began = Instant::now();
             survey.records = lock(&self.records).clone();
+            survey.find_members(store).await;
+            let began = Instant::now();
             survey.begin_visits(&mut visits);
             while let Ok(Some(Ok((id, incarnation, mut visit)))) =
                 timeout_at(began + VISITS_WITHIN, visits.join_next()).await
@@ -85,6 +86,18 @@ impl Console {
 }
 
 impl Survey {
+    async fn find_members(&mut self, store: &Client) {
+        if self.records.roster.keys().any(|(role, _)| *role == Role::Meta) {
+            (self.unrostered_members, self.are_members_unknown) = Default::default();
+        } else if let Ok(Ok(members)) = timeout(ROUND, store.members()).await {
+            let address = |url: &str| url.split_once("://").unwrap_or_default().1.to_owned();
+            self.unrostered_members = members.iter().map(|(name, url)| (name.into(), address(url))).collect();
+            self.are_members_unknown = false;
+        } else {
+            self.are_members_unknown = self.unrostered_members.is_empty();
+        }
+    }
+
     fn begin_visits(&mut self, visits: &mut Visits) {
         let brokers = self.records.brokers.iter().map(|(name, record)| {
             (
@@ -102,15 +115,22 @@ impl Survey {
             |(role, name): &(_, _)| *role == Role::Broker && self.records.brokers.contains_key(name);
         let others = self.records.roster.iter().filter(|(id, _)| !is_listed(id));
         let others = others.map(|(id, address)| (id.clone(), Incarnation::default(), address.to_string()));
+        let members = self.unrostered_members.iter();
+        let members =
+            members.map(|(name, it)| ((Role::Meta, name.clone()), Incarnation::default(), it.clone()));
         let mut earlier = std::mem::take(&mut self.nodes);
-        for (id, incarnation, address) in brokers.chain(storage).chain(others) {
+        for (id, incarnation, address) in brokers.chain(storage).chain(others).chain(members) {
             let known = earlier.remove(&id).filter(|node| node.incarnation == incarnation);
             let node =
                 self.nodes.entry(id.clone()).or_insert(known.unwrap_or_else(|| Node::new(incarnation)));
             if !std::mem::replace(&mut node.is_being_visited, true) {
                 let (connection, seen) =
                     (node.connection.take(), (id.0 == Role::Broker).then_some(node.bulletin.seen));
-                visits.spawn(async move { (id, incarnation, visit(&address, connection, seen).await) });
+                if id.0 == Role::Meta && !self.unrostered_members.is_empty() {
+                    visits.spawn(async move { (id, incarnation, visit_etcd(&address).await) });
+                } else {
+                    visits.spawn(async move { (id, incarnation, visit(&address, connection, seen).await) });
+                }
             }
         }
     }

@@ -1,4 +1,5 @@
-//! Whether the data is safe, why not, and what to do. It says "safe" only of what it has seen.
+//! Whether the data is safe, why not, and what to do. It says "safe" only of what it has seen: every node that is
+//! expected must have just reported that it serves and lacks nothing. Silence is never health.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +46,7 @@ impl Survey {
     pub fn findings(&self) -> Vec<Finding> {
         let mut findings: Vec<_> = self.stuck_shards().chain(self.absent_nodes()).collect();
         findings.extend(self.running_nodes());
-        let others = [self.coinciding_absences(), self.thin_writes(), self.filling_disks()];
+        let others = [self.coinciding_absences(), self.thin_writes(), self.filling_disks(), self.unheard()];
         let roles = [self.absent_members(), self.absent_brokers(), self.absent_gateways()];
         findings.extend(others.into_iter().chain(roles).flatten());
         if !self.records.following {
@@ -104,15 +105,17 @@ impl Survey {
     fn running_nodes(&self) -> impl Iterator<Item = Finding> {
         type Test = fn(&Node) -> bool;
         #[rustfmt::skip]
-        let symptoms: [(Test, _, _, _); 5] = [
+        let symptoms: [(Test, _, _, _); 6] = [
             (|node| node.gauge("storage_generations_stuck") > Some(0), Concern::Endangered,
              "Repair finds no copy of some entries for", "Bring back the nodes that are down, and run `ledgerline cluster verify`."),
             (|node| node.gauge("storage_caught_up") == Some(0), Concern::Reduced,
              "Still catching up after a start:", "Take no other storage node down until that is done."),
             (|node| node.behind() > 0, Concern::Reduced,
              "Missing copies are being fetched by", "Nothing to do but wait."),
-            (|node| node.gauge("storage_caught_up").is_none() && !node.is_silent, Concern::Unknown,
-             "No word yet from", ""),
+            (|node| node.gauge("storage_generations_short") > Some(0), Concern::Reduced,
+             "Copies are missing of some data on", "Repair makes them once another node runs and has a tenth of its room left."),
+            (|node| node.gauge("storage_ready") == Some(0), Concern::Reduced,
+             "Not ready:", "Its path /ready says why."),
             (|node| node.gauge("storage_full") == Some(1), Concern::Attention,
              "No room is left on", "Add nodes or space, or shorten the retention."),
         ];
@@ -139,14 +142,34 @@ impl Survey {
         (thin > 0).then(|| finding(Concern::Endangered, what, advice))
     }
 
+    /// The nodes whose first answer is still to come, or says nothing yet.
+    fn unheard(&self) -> Option<Finding> {
+        let word_of = |role| match role {
+            Role::Meta => "meta_ready",
+            Role::Storage => "storage_caught_up",
+            Role::Broker => "broker_ready",
+            Role::Gateway => "gateway_ready",
+        };
+        let unheard = self.nodes.iter().filter(|((role, name), node)| {
+            !node.is_silent
+                && node.gauge(word_of(*role)).is_none()
+                && !(*role == Role::Storage && self.is_lost(name))
+        });
+        let members = self.are_members_unknown.then_some("etcd's members");
+        let names = listed(unheard.map(|((_, name), _)| name.as_str()).chain(members))?;
+        Some(finding(Concern::Unknown, format!("No word yet from {names}."), ""))
+    }
+
+    /// Only a shard's owner knows that a seat which answers has missed entries. One of release 0.1.0 misses none.
     fn thin_writes(&self) -> Option<Finding> {
         let is_thin = |seats: &&[Option<Seat>]| {
             seats.iter().any(|seat| seat.as_ref().is_none_or(|seat| self.is_absent(seat)))
         };
         let (thin, copies) = (self.open_seats().filter(is_thin).count(), self.replication.write_quorum());
-        let what =
-            format!("New messages get fewer than {copies} copies in {}.", counted(thin as u64, "shard"));
-        let advice = "Those shards move to other storage nodes by themselves, if enough are running.";
+        let thin = (thin as u64).max(self.all(Role::Broker).map(|(_, node)| node.holes()).sum());
+        let what = format!("New messages get fewer than {copies} copies in {}.", counted(thin, "shard"));
+        let advice =
+            "Those shards move to other storage nodes by themselves, if enough are running and keep up.";
         (thin > 0).then(|| finding(Concern::Reduced, what, advice))
     }
 
@@ -180,7 +203,10 @@ mod tests {
 
     /// Each storage node has its metrics, or else is silent and held these generations.
     fn worst(nodes: &[Result<&str, Option<&[u64]>>]) -> (Concern, usize) {
-        let mut survey = Survey::default();
+        worst_in(Survey::default(), nodes)
+    }
+
+    fn worst_in(mut survey: Survey, nodes: &[Result<&str, Option<&[u64]>>]) -> (Concern, usize) {
         survey.records.following = true;
         for (index, state) in nodes.iter().enumerate() {
             let (name, mut node) = (NodeName::from(index.to_string()), Node::default());
@@ -230,5 +256,33 @@ mod tests {
     fn absent_nodes_endanger_only_what_they_have_in_common() {
         assert_eq!(worst(&[Err(Some(&[1])), Err(Some(&[2])), Err(Some(&[3]))]), (Concern::Reduced, 1));
         assert_eq!(worst(&[Err(Some(&[1, 2])), Err(Some(&[2, 3]))]), (Concern::Endangered, 2));
+    }
+
+    #[test]
+    fn a_node_that_is_not_ready_or_knows_of_an_empty_seat_is_not_safe() {
+        for symptom in ["storage_ready 0", "storage_generations_short 1"] {
+            assert_eq!(worst(&[Ok(&format!("{HEALTHY}\nledgerline_{symptom}"))]), (Concern::Reduced, 1));
+        }
+    }
+
+    #[test]
+    fn a_broker_must_have_said_that_no_shard_has_holes_now_or_just_before() {
+        let with = |holes: &[u64]| {
+            let (mut survey, mut broker) = (Survey::default(), Node::default());
+            for holes in holes {
+                let page = format!("ledgerline_broker_ready 1\nledgerline_broker_shards_with_holes {holes}");
+                broker.read(Instant::now(), Sample::parse(&page));
+            }
+            survey.nodes.insert((Role::Broker, "b".into()), broker);
+            worst_in(survey, &[Ok(HEALTHY)]).0
+        };
+        assert_eq!([with(&[]), with(&[0])], [Concern::Unknown, Concern::Safe]);
+        assert_eq!([with(&[3]), with(&[3, 0])], [Concern::Reduced; 2]);
+    }
+
+    #[test]
+    fn a_survey_that_cannot_name_etcds_members_is_not_safe() {
+        let survey = Survey { are_members_unknown: true, ..Survey::default() };
+        assert_eq!(worst_in(survey, &[Ok(HEALTHY)]), (Concern::Unknown, 1));
     }
 }

@@ -12,7 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PAGE_BYTES_MAX: usize = 16 << 20;
 
 pub struct Visit {
-    pub connection: Connection,
+    pub connection: Option<Connection>,
     pub at: Instant,
     pub sample: Sample,
     pub bulletin: Bulletin,
@@ -36,9 +36,16 @@ pub async fn visit(address: &str, connection: Option<Connection>, seen: Option<u
                 ..Bulletin::default()
             });
         }
-        Ok::<_, Error>(Visit { connection, at, sample, bulletin })
+        Ok::<_, Error>(Visit { connection: Some(connection), at, sample, bulletin })
     };
     tokio::time::timeout(PATIENCE, read).await.ok()?.ok()
+}
+
+/// For a member whose own HTTP port is unknown. Its etcd is healthy only if it can read through a quorum.
+pub async fn visit_etcd(address: &str) -> Option<Visit> {
+    transport::call::get(&format!("http://{address}/health"), PATIENCE).await.ok()?;
+    let sample = Sample::parse("ledgerline_meta_ready 1");
+    Some(Visit { connection: None, at: Instant::now(), sample, bulletin: Bulletin::default() })
 }
 
 async fn get(connection: &mut Connection, path: &str) -> Result<Bytes, Error> {

@@ -89,6 +89,13 @@ pub async fn obstacles(store: &impl Store, members: &[String]) -> Result<Vec<Obs
     Ok(obstacles)
 }
 
+/// Removes the members' listings, which those that run this build write again within seconds. A listing outlives its
+/// process, and a member of release 0.1.0 that has taken that one's place does not replace it.
+pub async fn recall_members(store: &impl Store) -> Result<(), Error> {
+    let listings = store.list(key::MEMBERS.into()).await?;
+    store.transact(Txn::of(listings.into_iter().map(|listing| Op::Delete(listing.key)))).await.map(drop)
+}
+
 /// The first step: from now on no earlier build starts, and its brokers stop. Returns the revision that storage nodes
 /// must have saved before the [second](raise).
 pub async fn bar_earlier_builds(store: &impl Store) -> Result<Revision, Error> {

@@ -3,14 +3,14 @@
 //! A node's other records end with its lease. Its entry here lasts until an operator retires it. Storage nodes need
 //! none, since their records last anyway. Only the console and `cluster status` read the roster, and no promise rests on it.
 
-use ledger::NodeName;
+use ledger::{Level, NodeName};
 use records::Change;
 pub use records::Role;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::kv::{Item, Op, Store, Txn};
-use crate::{Error, key};
+use crate::{Error, cluster, in_force, key};
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -45,12 +45,36 @@ pub async fn enter(
     (name, address): (&str, &str),
     peers: &[(String, String)],
 ) -> Result<(), Error> {
-    let nodes =
-        [(name, address)].into_iter().chain(peers.iter().map(|(name, address)| (&**name, &**address)));
-    let found = store.transact(Txn::of(nodes.clone().map(|(name, _)| Op::Get(key_of(role, name))))).await?;
-    for ((node, address), found) in nodes.zip(&found.reads) {
+    enter_all(store, role, Some(name), &[&[(name.into(), address.into())], peers].concat()).await
+}
+
+/// Enters the brokers that run now, while some may be of release 0.1.0. Those do not enter themselves, and so would not be
+/// missed once they have been stopped for their upgrade.
+pub async fn enter_earlier_brokers(store: &impl Store) -> Result<(), Error> {
+    if in_force::level(store).await? > Level::ONE {
+        return Ok(());
+    }
+    let entered = read(store).await?;
+    for (name, broker) in cluster::brokers(store).await? {
+        if !entered.iter().any(|(role, entered, _)| *role == Role::Broker && *entered == name) {
+            let address = format!("{}:{}", broker.host, broker.http_port);
+            enter_all(store, Role::Broker, None, &[(name.into(), address)]).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Only the entry with the `own` name is corrected if it has another address.
+async fn enter_all(
+    store: &impl Store,
+    role: Role,
+    own: Option<&str>,
+    nodes: &[(String, String)],
+) -> Result<(), Error> {
+    let found = store.transact(Txn::of(nodes.iter().map(|(name, _)| Op::Get(key_of(role, name))))).await?;
+    for ((node, address), found) in nodes.iter().zip(&found.reads) {
         let entered = found.first().and_then(address_in);
-        if entered.is_none_or(|entered| node == name && entered != address) {
+        if entered.is_none_or(|entered| own == Some(node) && entered != *address) {
             let (key, revision) = (key_of(role, node), found.first().map(|item| item.revision));
             let put = Op::put(key.clone(), &Entry { address: address.into() });
             store.transact(Txn::of([put]).guarded(key, revision.unwrap_or_default())).await?;
@@ -96,5 +120,15 @@ mod tests {
         assert_eq!(addresses(), ["a:1", "b:1"]);
         at_once(retire(&store, Role::Meta, "a"));
         assert_eq!(addresses(), ["b:1"]);
+    }
+
+    #[test]
+    fn a_broker_that_does_not_enter_itself_is_entered_by_whoever_sees_it() {
+        let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication: Default::default() };
+        let store = MemoryStore::at_level(settings, Level::ONE);
+        let broker = ledger::BrokerRecord { host: "old".into(), http_port: 1, ..golden::sample() };
+        at_once(store.transact(Txn::of([Op::put(key::broker("b"), &broker)])));
+        at_once(enter_earlier_brokers(&store));
+        assert_eq!(at_once(read(&store)), [(Role::Broker, "b".into(), "old:1".into())]);
     }
 }

@@ -59,6 +59,8 @@ pub struct Progress {
     pub stuck: u64,
     /// How many of those whose repairs this node plans are in fewer racks than they could be.
     pub badly_spread: u64,
+    /// The generations that name this node and have an empty seat. No node is behind with that until one has room for it.
+    pub short: u64,
     /// How many racks the active nodes name.
     pub racks: u64,
     /// This node names no rack, and so gets no seats, because the others' racks limit them.

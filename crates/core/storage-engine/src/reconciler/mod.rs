@@ -161,6 +161,8 @@ impl Reconciler {
             behind: behind().count() as u64,
             stuck: behind().filter(|state| state.failures > 0).count() as u64,
             badly_spread: named().filter(|state| state.is_badly_spread).count() as u64,
+            short: named().filter(|state| state.closed().is_some_and(|it| it.seats.contains(&None))).count()
+                as u64,
             racks: racks.count() as u64,
             lacks_rack: own.is_some_and(|own| !racks.admits(self.cx.replication, own.rack.as_ref(), [])),
             is_active: own.is_some_and(|own| own.state == StorageState::Active),

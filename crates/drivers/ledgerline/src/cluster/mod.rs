@@ -32,7 +32,7 @@ pub enum Command {
     Init(init::Args),
     /// Start the nodes in the background, and wait until they are ready.
     Up(up::Args),
-    /// Show which nodes run and which are ready. Fails unless all are ready.
+    /// Show which nodes run and which are ready. Fails unless all are ready, and no shard has stopped.
     Status(status::Args),
     /// Stop the nodes. Their data stays.
     Down(Selection),

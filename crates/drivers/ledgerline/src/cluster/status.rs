@@ -36,6 +36,8 @@ struct Status<'a> {
     nodes: Vec<NodeStatus<'a>>,
     /// What is to be said about a roll call that waits.
     roll_call: Option<String>,
+    /// What a broker's survey says of the data and the clients, if anything is amiss.
+    findings: Vec<String>,
     /// The cluster's, as the running nodes have heard it. One of release 0.1.0 runs only at the first.
     level: Option<u32>,
 }
@@ -69,16 +71,17 @@ pub fn run(Args { mut selection, url, wait, json }: Args) -> Result<()> {
         return surveyed::show(&Client::of(&cluster)?, json);
     };
     selection.dir = dir;
-    ask_each(&selection, json)
+    ask_each(&selection, &cluster, json)
 }
 
-fn ask_each(selection: &Selection, json: bool) -> Result<()> {
+fn ask_each(selection: &Selection, cluster: &Context, json: bool) -> Result<()> {
     let manifest = Manifest::read(&selection.dir)?;
     let nodes: Vec<_> = selection.nodes(&manifest)?.into_iter().map(|node| ask(selection, node)).collect();
     let hearers =
         nodes.iter().filter(|node| matches!(node.role, Role::Storage | Role::Broker) && node.state == READY);
     let level = hearers.filter_map(|node| Some(node.build.as_ref()?.heard_level)).max();
-    let mut status = Status { service_url: &manifest.service_url, nodes, roll_call: None, level };
+    let mut status =
+        Status { service_url: &manifest.service_url, nodes, roll_call: None, findings: Vec::new(), level };
     if manifest.nodes.iter().any(|node| node.role == Role::Meta && node.is_ready()) {
         let access = Access::at(selection.dir.clone());
         let is_suspect = |node: &NodeStatus| node.role == Role::Storage && node.state != READY;
@@ -97,6 +100,17 @@ fn ask_each(selection: &Selection, json: bool) -> Result<()> {
             Err(error) => Some(format!("Whether a roll call is waiting is unknown: {error}.")),
         };
     }
+    let has_broker = status.nodes.iter().any(|node| node.role == Role::Broker && node.state == READY);
+    let mut verdict = Ok(());
+    if selection.is_whole() && has_broker {
+        verdict = Client::of(cluster).and_then(|client| surveyed::troubles(&client)).and_then(
+            |(findings, has_stopped)| {
+                status.findings = findings;
+                ensure!(!has_stopped, surveyed::STOPPED);
+                Ok(())
+            },
+        );
+    }
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -104,7 +118,7 @@ fn ask_each(selection: &Selection, json: bool) -> Result<()> {
     }
     let unready = status.nodes.iter().filter(|node| ![READY, FORGOTTEN].contains(&node.state)).count();
     ensure!(unready == 0, "{unready} node(s) not ready; see {}/NODE/log", selection.dir.display());
-    Ok(())
+    verdict
 }
 
 fn ask<'a>(selection: &Selection, node: &'a Node) -> NodeStatus<'a> {
@@ -149,4 +163,5 @@ fn print(status: &Status) {
     if let Some(roll_call) = &status.roll_call {
         println!("{roll_call}");
     }
+    status.findings.iter().for_each(|finding| println!("{finding}"));
 }

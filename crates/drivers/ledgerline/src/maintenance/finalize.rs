@@ -1,10 +1,14 @@
 //! `ledgerline cluster finalize`: ends a rolling upgrade, by raising the cluster to this build's level.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context as _, Result, ensure};
 use ledger::Level;
 use metadata::{Client, Copies, in_force, level};
 
 use super::{Access, CONNECT_PATIENCE};
+
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,6 +21,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     args.access.run(async |etcd| {
+        super::ensure_founded(&etcd).await?;
         let (present, newest) = (in_force::level(&etcd).await?, Level::NEWEST);
         if present == newest {
             println!("The cluster is at level {newest} already, which is the highest that this build knows.");
@@ -41,7 +46,19 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 async fn ensure_no_obstacle(etcd: &Client, outcome: &str) -> Result<()> {
-    let obstacles = level::obstacles(etcd, &etcd.member_names().await?).await?;
+    let members = etcd.member_names().await?;
+    let mut obstacles = level::obstacles(etcd, &members).await?;
+    if obstacles.is_empty() {
+        level::recall_members(etcd).await?;
+        let began = Instant::now();
+        loop {
+            obstacles = level::obstacles(etcd, &members).await?;
+            if obstacles.is_empty() || began.elapsed() > ledger::LEASE {
+                break;
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
     let lines: String = obstacles.iter().map(|obstacle| format!("\n  {obstacle}")).collect();
     ensure!(
         obstacles.is_empty(),

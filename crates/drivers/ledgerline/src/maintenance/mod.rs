@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use ledger::{NodeName, Revision, StorageRecord, StorageState};
+use metadata::founding;
 use metadata::{Client, Copies};
 use transport::call;
 use transport::pool::Pool;
@@ -92,6 +93,18 @@ pub async fn running_brokers(etcd: &Client) -> Result<Vec<String>> {
     let brokers = metadata::cluster::brokers(etcd).await?;
     anyhow::ensure!(!brokers.is_empty(), "nothing was changed: this takes a broker, and none is running");
     Ok(brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect())
+}
+
+/// Fails for a store that no broker would serve. It may be a blank one in a lost one's place, in which nothing looks amiss.
+async fn ensure_founded(etcd: &Client) -> Result<()> {
+    let is_loopback =
+        |address: &str| transport::Host::with_port(address).is_ok_and(|(host, _)| host.is_loopback());
+    match founding::judge(etcd, etcd.settings(), false, is_loopback).await? {
+        founding::Verdict::Waiting(what) => {
+            bail!("etcd holds no cluster that is served: it is waiting for {what}")
+        }
+        founding::Verdict::Founded | founding::Verdict::OneRack => Ok(()),
+    }
 }
 
 fn run_at<T>(urls: &[String], command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {

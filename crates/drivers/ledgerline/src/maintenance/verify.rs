@@ -47,6 +47,7 @@ pub struct Args {
 
 pub fn run(Args { access, bucket }: &Args) -> Result<()> {
     access.run(async |etcd| {
+        super::ensure_founded(&etcd).await?;
         let unreadable = metadata::impasse::unreadable(&etcd).await?;
         unreadable.iter().take(EXAMPLES_MAX).for_each(|reason| println!("{reason}."));
         ensure!(

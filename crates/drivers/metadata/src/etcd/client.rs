@@ -148,13 +148,19 @@ impl Client {
 
     /// The names of etcd's members. One that has never started has none yet, and is given by its ID.
     pub async fn member_names(&self) -> Result<Vec<String>, Error> {
+        Ok(self.members().await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, each with its client URL, which is empty until it has started.
+    pub async fn members(&self) -> Result<Vec<(String, String)>, Error> {
         let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(Vec::new()) };
         let list = endpoints.call(|mut member| async move { member.member_list().await }).await?;
         let name = |member: &etcd_client::Member| match member.name() {
             "" => format!("{:x}", member.id()),
             name => name.to_owned(),
         };
-        Ok(list.members().iter().map(name).collect())
+        let url = |member: &etcd_client::Member| member.client_urls().first().cloned().unwrap_or_default();
+        Ok(list.members().iter().map(|member| (name(member), url(member))).collect())
     }
 
     /// How much of its database etcd has in use, history included. An embedded store says zero.

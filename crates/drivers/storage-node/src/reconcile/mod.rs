@@ -288,6 +288,11 @@ impl Reconciling {
             "Closed generations that are in fewer racks than they could be; one holder counts each",
             progress.badly_spread,
         );
+        gauge(
+            "generations_short",
+            "Closed generations that name this node and have an empty seat",
+            progress.short,
+        );
         gauge("racks", "Racks that the active storage nodes name", progress.racks);
         gauge(
             "lacks_rack",
