@@ -64,6 +64,7 @@ tests:
       - {series: ledgerline_storage_generations_stuck, values: 1x70}
       - {series: ledgerline_broker_lagging_storage_links, values: 1x70}
       - {series: ledgerline_storage_generations_behind, values: 9x70}
+      - {series: ledgerline_storage_generations_short, values: 9x70}
       - {series: ledgerline_storage_generations_badly_spread, values: 9x70}
       - {series: ledgerline_storage_racks, values: 3x40 2x29}
       - {series: ledgerline_storage_damaged_runs_total, values: 0x40 1x29}
@@ -80,7 +81,15 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 30}]
+        exp_samples: [{value: 31}]
+
+  - name: a first loss, whose counter begins above zero
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_subscription_dropped_messages_total{reason="lost"}', values: _x20 1x40}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="MessagesDropped"})', eval_time: 25m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="MessagesDropped"})', eval_time: 40m, exp_samples: []}
 
   # Each node dies at a multiple of ten minutes, after which it has no series but `up`.
   - name: three zones fail piece by piece

@@ -157,7 +157,12 @@ groups:
           summary: "A transaction has held messages on {{ $labels.instance }} for {{ $value | humanizeDuration }}"
 
       - alert: MessagesDropped
-        expr: sum by (namespace, subscription, reason) (increase(ledgerline_subscription_dropped_messages_total{reason!="skipped"}[10m])) > 0
+        # A counter that begins above zero, as after a subscription's first loss or a takeover, shows no increase.
+        expr: >
+          sum by (namespace, subscription, reason) (
+            (ledgerline_subscription_dropped_messages_total{reason!="skipped"} unless ledgerline_subscription_dropped_messages_total offset 10m)
+            or increase(ledgerline_subscription_dropped_messages_total{reason!="skipped"}[10m])
+          ) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.subscription }} in {{ $labels.namespace }} has lost unacked messages: {{ $labels.reason }}"

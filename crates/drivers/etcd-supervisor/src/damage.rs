@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::peers;
+use crate::state::State;
 
 /// A comparison reads the whole database on every member, and each answers no write while it is read.
 const COMPARE_EVERY: Duration = Duration::from_secs(600);
@@ -24,8 +25,8 @@ const AUDITS_AT_ONCE: u32 = 32;
 const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns once this member has been outvoted twice in a row. Once could be a compaction that was under way.
-pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
-    compare_until_outvoted(|| is_outvoted(local, others), StdRng::seed_from_u64(rand::random())).await
+pub async fn await_proof(state: &State, local: &Endpoints) {
+    compare_until_outvoted(|| is_outvoted(local, state.others()), StdRng::seed_from_u64(rand::random())).await
 }
 
 async fn compare_until_outvoted<F: Future<Output = Option<bool>>>(
@@ -49,9 +50,9 @@ async fn compare_until_outvoted<F: Future<Output = Option<bool>>>(
 }
 
 /// Whether a majority of the members agree on what etcd holds, and `local` is not among them. `None` if it is unclear.
-async fn is_outvoted(local: &Endpoints, others: &BTreeMap<String, String>) -> Option<bool> {
+async fn is_outvoted(local: &Endpoints, others: BTreeMap<String, String>) -> Option<bool> {
     let mut members = Vec::new();
-    for report in peers::reports(others).await.into_iter().filter(|report| report.pid.is_some()) {
+    for report in peers::reports(&others).await.into_iter().filter(|report| report.pid.is_some()) {
         let member = Endpoints::new(std::slice::from_ref(&report.client_url)).await.ok()?;
         members.extend(member.revision().await.map(|revision| (member, revision, report.client_url)));
     }

@@ -3,7 +3,6 @@
 //! etcd compacts its history by itself, and reuses the pages, but its file never shrinks. To rewrite the file stalls that
 //! member's answers for as long as it takes, so the members take turns, and only when most of the file is unused.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -18,7 +17,8 @@ const TURN: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_secs(600);
 const UNUSED_BYTES_MIN: u64 = 8 << 20;
 
-pub async fn keep_small(state: &State, local: &Endpoints, others: &BTreeMap<String, String>) -> Infallible {
+pub async fn keep_small(state: &State, local: &Endpoints) -> Infallible {
+    let others = state.others();
     let place = others.keys().filter(|name| **name < state.config.name).count() as u64;
     loop {
         sleep(TURN / 5).await;
@@ -33,7 +33,9 @@ pub async fn keep_small(state: &State, local: &Endpoints, others: &BTreeMap<Stri
             && turn % (others.len() as u64 + 1) == place
             && facts.waiting_for.is_none()
             && has_room();
-        if is_due && peers::reports(others).await.iter().filter(|it| it.is_serving).count() == others.len() {
+        if is_due
+            && peers::reports(&state.others()).await.iter().filter(|it| it.is_serving).count() == others.len()
+        {
             state.facts().is_defragmenting = true;
             match local.defragment().await {
                 Ok(()) => {

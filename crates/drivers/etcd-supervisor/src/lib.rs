@@ -14,6 +14,7 @@ mod diagnosis;
 mod error;
 mod eviction;
 mod installed;
+mod moves;
 mod origin;
 mod peers;
 mod process;
@@ -67,6 +68,7 @@ pub async fn serve(
         () = stop => Ok(()),
         Err(error) = supervisor.run() => Err(error),
         Err(error) = transport::status::serve(listener, router, hosts) => Err(error.into()),
+        never = moves::follow(&state) => match never {},
         never = revocation::cut_connections_after_each(&state) => match never {},
     };
     supervisor.stop().await;

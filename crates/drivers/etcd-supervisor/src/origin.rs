@@ -3,6 +3,7 @@
 //! etcd keeps its own identity and the other members' addresses in its data. Started on a copy, it calls those
 //! members and is taken for the original, which costs them their quorum and lets two Raft logs meet.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
@@ -15,6 +16,10 @@ use crate::{Config, Error};
 const FILE: &str = "origin";
 /// It lies among etcd's own files, so that it goes wherever they go.
 const CLUSTER_FILE: &str = "etcd/cluster";
+/// The blank cluster that the same Raft log held until a rebuild or a restore filled it.
+const FORMER_CLUSTER_FILE: &str = "etcd/former-cluster";
+/// The other members that have [moved](crate::moves), each as `NAME=HOST:PORT`.
+const MOVES_FILE: &str = "etcd/moves";
 /// The release of etcd that has last served there.
 const RELEASE_FILE: &str = "etcd/release";
 /// Stands for the peer URL once the directory has been served as a copy, and has left its cluster for good.
@@ -49,10 +54,32 @@ pub(crate) fn cluster(config: &Config) -> Option<String> {
 }
 
 pub(crate) fn note_cluster(config: &Config, id: ClusterId) -> io::Result<()> {
-    if cluster(config) == Some(id.to_string()) {
-        return Ok(());
+    match cluster(config) {
+        Some(noted) if noted == id.to_string() => return Ok(()),
+        Some(former) => durable::write(&config.data_dir.join(FORMER_CLUSTER_FILE), encode(&former))?,
+        None => {}
     }
     durable::write(&config.data_dir.join(CLUSTER_FILE), encode(&id.to_string()))
+}
+
+pub(crate) fn former_cluster(config: &Config) -> Option<String> {
+    decode(&fs::read(config.data_dir.join(FORMER_CLUSTER_FILE)).ok()?)
+}
+
+pub(crate) fn moves(config: &Config) -> BTreeMap<String, String> {
+    let contents = fs::read(config.data_dir.join(MOVES_FILE)).unwrap_or_default();
+    let lines = contents.split_inclusive(|&byte| byte == b'\n').filter_map(decode);
+    lines
+        .filter_map(|line| line.rsplit_once('=').map(|(name, address)| (name.into(), address.into())))
+        .collect()
+}
+
+pub(crate) fn note_moves(config: &Config, moved: &BTreeMap<String, String>) -> io::Result<()> {
+    if moves(config) == *moved {
+        return Ok(());
+    }
+    let lines = moved.iter().map(|(name, address)| encode(&format!("{name}={address}")));
+    durable::write(&config.data_dir.join(MOVES_FILE), lines.collect::<String>())
 }
 
 pub(crate) fn release(config: &Config) -> Option<Release> {
@@ -94,6 +121,8 @@ mod tests {
         }
         golden.value(format!("the file `{CLUSTER_FILE}`"), encode(&ClusterId(1).to_string()));
         golden.value(format!("the file `{RELEASE_FILE}`"), encode(&Release::OLDEST.to_string()));
+        golden.value(format!("the file `{FORMER_CLUSTER_FILE}`"), encode(&ClusterId(2).to_string()));
+        golden.value(format!("each line of the file `{MOVES_FILE}`"), encode("meta3=meta4:7001"));
         golden.check();
     }
 }

@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 use std::pin::Pin;
 use std::time::{Duration, Instant, SystemTime};
 
-use ledger::ClusterSettings;
+use ledger::{ClusterSettings, Level};
 use metadata::kv::Store;
 use metadata::{Client, Endpoints, key, roll_call};
 use tokio::time::sleep;
@@ -50,7 +50,13 @@ pub async fn monitor(
             |read| state.facts().waiting_for = Some(format!("the upgrade, which has read {read} records"));
         upgrade(&Endpoints::new(&[local_url(&state.config)]).await?.patient(), &progress).await?;
     }
-    let settings = Client::create(&[local_url(&state.config)], wanted).await?.settings();
+    // A blank cluster at this build's level would bar the members that have yet to be upgraded.
+    let level = state
+        .facts()
+        .others_level
+        .and_then(Level::numbered)
+        .map_or(Level::NEWEST, |it| it.min(Level::NEWEST));
+    let settings = Client::create_at(&[local_url(&state.config)], wanted, level).await?.settings();
     if (ClusterSettings { id: wanted.id, ..settings }) != wanted {
         tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");
     }

@@ -1,5 +1,6 @@
 //! What a member says of itself over HTTP: to operators, and to the other members.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -38,12 +39,19 @@ pub struct Report {
     /// The members that it knows to have no write that the others lack.
     #[serde(default)]
     pub outlived: Names,
+    /// The cluster that its directory held before a rebuild or a restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) former_cluster: Option<String>,
+    /// The highest level that its build knows. Release 0.1.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) level: Option<u32>,
 }
 
 pub struct State {
     pub config: Config,
     pub absence: Mutex<Absence>,
     facts: Mutex<Facts>,
+    others: Mutex<BTreeMap<String, String>>,
 }
 
 #[derive(Clone, Default)]
@@ -63,6 +71,8 @@ pub struct Facts {
     pub is_upgraded: bool,
     /// The newest release that the other members' data was of, when this one was admitted.
     pub others_release: Option<Release>,
+    /// The lowest level that any of the other members' builds knew then.
+    pub others_level: Option<u32>,
     pub database_bytes: u64,
     pub used_bytes: u64,
     pub revision: u64,
@@ -78,9 +88,23 @@ impl Facts {
 }
 
 impl State {
-    pub fn new(config: Config) -> Arc<Self> {
+    pub fn new(config: Config, others: BTreeMap<String, String>) -> Arc<Self> {
         let facts = Facts { waiting_for: Some("its start".into()), ..Facts::default() };
-        Arc::new(Self { config, absence: Mutex::default(), facts: Mutex::new(facts) })
+        Arc::new(Self {
+            config,
+            absence: Mutex::default(),
+            facts: Mutex::new(facts),
+            others: Mutex::new(others),
+        })
+    }
+
+    /// The other members' names, with the URLs at which they are [called now](crate::moves).
+    pub fn others(&self) -> BTreeMap<String, String> {
+        self.others.lock().expect("a panic ends the process").clone()
+    }
+
+    pub fn call_at(&self, name: &str, url: String) {
+        self.others.lock().expect("a panic ends the process").insert(name.into(), url);
     }
 
     pub fn facts(&self) -> MutexGuard<'_, Facts> {
@@ -95,7 +119,7 @@ impl State {
         let dir = self.config.etcd_dir();
         let end = tokio::task::spawn_blocking(move || wal::log_end(&dir)).await;
         let release = Release::of_data(&self.config.etcd_dir());
-        let cluster = origin::cluster(&self.config);
+        let (cluster, former_cluster) = (origin::cluster(&self.config), origin::former_cluster(&self.config));
         let (config, facts) = (&self.config, self.facts());
         Report {
             name: config.name.clone(),
@@ -109,6 +133,8 @@ impl State {
             is_upgraded: facts.is_upgraded,
             outlived: self.absence().outlived(Instant::now()),
             cluster,
+            former_cluster,
+            level: Some(ledger::Level::NEWEST.number()),
             disk: match end {
                 Ok(Ok(end)) if !facts.unusable => Disk::ending_at(end),
                 _ => Disk::Unusable,

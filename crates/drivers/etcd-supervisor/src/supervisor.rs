@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledger::ClusterSettings;
+use ledger::{ClusterSettings, Level};
 use metadata::Endpoints;
 use rustix::fs::{FlockOperation, flock};
 use tokio::time::sleep;
@@ -44,7 +44,8 @@ enum Ending {
 
 pub struct Supervisor {
     pub state: Arc<State>,
-    others: BTreeMap<String, String>,
+    /// The other members' names.
+    others: Vec<String>,
     new_cluster: ClusterSettings,
     upgrade: Option<Upgrade>,
     /// An upgrade first runs the data's own release, and writes with it. 3.4 notes how much of its log it has applied
@@ -64,8 +65,8 @@ impl Supervisor {
         crate::stamp::establish(&config)?;
         origin::establish(&config, !others.is_empty())?;
         Ok(Self {
-            state: State::new(config),
-            others,
+            others: others.keys().cloned().collect(),
+            state: State::new(config, others),
             new_cluster,
             upgrade,
             is_stepping: false,
@@ -112,11 +113,12 @@ impl Supervisor {
             never = transport::own_core::keep_child_clear_of_lanes(pid) => match never {},
             exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
-            () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),
-            next = await_next_release(state, &self.others, release), if self.upgrade.is_some() => next,
-            never = absence::watch(&state.absence, local, &self.others), if self.others.len() > 1 => match never {},
+            () = damage::await_proof(state, local), if self.others.len() > 1 => Ok(Ending::Damaged),
+            next = await_next_release(state, release), if self.upgrade.is_some() => next,
+            never = absence::watch(state, local), if self.others.len() > 1 => match never {},
             never = crate::eviction::remove_revoked_members(&state.config, local), if self.others.len() > 1 => match never {},
-            never = defragment::keep_small(state, local, &self.others) => match never {},
+            never = defragment::keep_small(state, local) => match never {},
+            never = crate::moves::note(state, local), if !self.others.is_empty() => match never {},
         }
     }
 
@@ -156,7 +158,7 @@ impl Supervisor {
                 state.facts().pid = etcd.pid();
                 let exit = tokio::select! {
                     exit = etcd.wait() => exit?,
-                    () = catch_up(state, &self.others, local) => return Ok((start, program.release)),
+                    () = catch_up(state, local) => return Ok((start, program.release)),
                 };
                 // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
                 if !may_rejoin || exit.status.code().is_none() {
@@ -235,9 +237,10 @@ impl Supervisor {
             return Ok(Ok((Start::Copy, Term::Leap)));
         }
         let mut me = self.state.clone().report().await;
-        let asked = if self.others.is_empty() { &self.others } else { &config.members };
+        let mut asked = if self.others.is_empty() { BTreeMap::new() } else { config.members.clone() };
+        asked.extend(self.state.others());
         let (namesakes, mut reports): (Vec<_>, Vec<_>) =
-            peers::reports(asked).await.into_iter().partition(|report| report.name == me.name);
+            peers::reports(&asked).await.into_iter().partition(|report| report.name == me.name);
         // This process runs no etcd yet. So it is on a clone of the member's machine, with the same settings.
         if namesakes.iter().any(|namesake| namesake.pid.is_some()) {
             return Ok(Err(format!("the other {} to stop. If this is a copy of it, see --copy", me.name)));
@@ -247,6 +250,8 @@ impl Supervisor {
         }
         let logs = reports.iter().filter(|report| matches!(report.disk, Disk::Log(_)));
         self.state.facts().others_release = logs.filter_map(|report| report.release).max();
+        self.state.facts().others_level =
+            reports.iter().map(|it| it.level.unwrap_or(Level::ONE.number())).min();
         let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
         let is_cold = 2 * unbroken <= self.others.len() + 1;
         self.state.facts().is_unbroken = !is_cold;
@@ -301,7 +306,7 @@ impl Supervisor {
 
     fn admit_without_quorum(&self, me: Report, mut reports: Vec<Report>) -> Result<Start, String> {
         let silent = |name: &&String| reports.iter().all(|report| report.name != **name);
-        let silent: Vec<_> = self.others.keys().filter(silent).collect();
+        let silent: Vec<_> = self.others.iter().filter(silent).collect();
         let has_outlived_them =
             |report: &Report| report.is_unbroken && silent.iter().all(|&name| report.outlived.contains(name));
         if let Some(name) = silent.first()
@@ -338,6 +343,12 @@ impl Supervisor {
 /// Makes the disks that are not known to be this cluster's count for nothing. Fails if this member's is another
 /// cluster's, or if another cluster's runs. Only an operator can tell which is wanted, so neither is set aside.
 fn discount_strangers(me: &mut Report, reports: &mut [Report], members: usize) -> Result<(), String> {
+    // A member that was down as a rebuild ended has the same Raft log, and still names the blank cluster.
+    let renamed = |report: &Report| report.former_cluster.clone().zip(report.cluster.clone());
+    let renamed: BTreeMap<_, _> = reports.iter().chain([&*me]).filter_map(renamed).collect();
+    for report in reports.iter_mut().chain([&mut *me]) {
+        report.cluster = report.cluster.take().map(|named| renamed.get(&named).cloned().unwrap_or(named));
+    }
     let named: Vec<_> = reports.iter().chain([&*me]).filter_map(|report| report.cluster.clone()).collect();
     let belonging = |report: &Report| admission::belonging(report.cluster.as_ref(), &named, members);
     let differs =
@@ -365,13 +376,13 @@ fn advice(member: &Report, way: Way, condition: &str) -> String {
 }
 
 /// Waits until a linearizable read succeeds here, which takes a vote and every committed write.
-async fn catch_up(state: &Arc<State>, others: &BTreeMap<String, String>, local: &Endpoints) {
+async fn catch_up(state: &Arc<State>, local: &Endpoints) {
     state.facts().waiting_for = Some("a quorum, and to catch up with it".into());
     let me = state.clone().report().await;
     let promote = async {
         loop {
             sleep(4 * POLL).await;
-            if let Some(peers) = Peers::among(&peers::reports(others).await).await {
+            if let Some(peers) = Peers::among(&peers::reports(&state.others()).await).await {
                 let _ = peers.promote(&me).await;
             }
         }
@@ -388,18 +399,14 @@ async fn catch_up(state: &Arc<State>, others: &BTreeMap<String, String>, local: 
 }
 
 /// Returns once the data is of the release that is `running`, if a later one is installed.
-async fn await_next_release(
-    state: &State,
-    others: &BTreeMap<String, String>,
-    running: Release,
-) -> Result<Ending, Error> {
+async fn await_next_release(state: &State, running: Release) -> Result<Ending, Error> {
     while state.facts().waiting_for.is_some() || Release::of_data(&state.config.etcd_dir()) != Some(running) {
         sleep(POLL).await;
     }
     if Installed::find(&state.config, true).await?.has_next(running) {
         // The step is a cold start, after which etcd would wait for a member that is absent.
         let mut is_told = false;
-        while peers::reports(others).await.len() < others.len() {
+        while peers::reports(&state.others()).await.len() < state.others().len() {
             if !std::mem::replace(&mut is_told, true) {
                 tracing::warn!("etcd {running} serves until every member answers; the upgrade then goes on");
             }
@@ -454,4 +461,22 @@ fn set_aside(config: &Config) -> io::Result<()> {
     }
     // Otherwise a power cut could bring the data back under a member that has left the cluster.
     durable::sync_names(&config.data_dir)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_has_missed_the_end_of_a_rebuild_is_no_stranger() {
+        let report = |cluster: &str, former: Option<&str>, pid| Report {
+            cluster: Some(cluster.into()),
+            former_cluster: former.map(Into::into),
+            pid,
+            ..golden::sample()
+        };
+        let others = || [0; 2].map(|_| report("rebuilt", Some("blank"), Some(1)));
+        assert!(discount_strangers(&mut report("blank", None, None), &mut others(), 3).is_ok());
+        assert!(discount_strangers(&mut report("another", None, None), &mut others(), 3).is_err());
+    }
 }

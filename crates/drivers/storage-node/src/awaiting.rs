@@ -6,15 +6,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledger::rebuild::{Finding, Overview, Survey};
-use ledger::{ClusterId, Incarnation};
+use ledger::{ClusterId, Incarnation, Level};
 use metadata::{Endpoints, Location};
 use storage_engine::Surveyed;
 use storage_engine::identity::Identity;
-use transport::status::axum::http::StatusCode;
+use transport::status::axum::http::{StatusCode, Uri};
 
 use crate::{Config, Directory, Error, place};
 
-/// Where a [`Survey`] is posted, as JSON. The [`Finding`] comes back as [`ledger::contents::encode`] lays it out.
+/// Where a [`Survey`] is posted, as JSON, with the highest level that the surveyor knows as the query. The [`Finding`] comes back as [`ledger::contents::encode`] lays it out.
 pub const SURVEY_PATH: &str = "/survey";
 /// The answer to a survey that has come too early.
 pub const REPLAYING: &str = "it is replaying its journal";
@@ -36,7 +36,8 @@ enum Stage {
     NotAwaiting,
     Replaying,
     Empty(Box<Overview>),
-    Open(Box<Surveyed>, Arc<Directory>),
+    /// With the cluster's floor, as far as this node's copy of the catalogue knows it.
+    Open(Box<Surveyed>, Arc<Directory>, Level),
 }
 
 impl Desk {
@@ -57,8 +58,10 @@ impl Desk {
                 let place = place::of(&path).ok();
                 let rack = ledger::racks::named(config.rack.as_deref());
                 let open = move || {
-                    Surveyed::open(&*directory, setup, rack)
-                        .map(|node| Stage::Open(node.at(place).into(), directory))
+                    Surveyed::open(&*directory, setup, rack).map(|mut node| {
+                        let floor = floor_in(&mut node, &directory);
+                        Stage::Open(node.at(place).into(), directory, floor)
+                    })
                 };
                 let opened = tokio::task::spawn_blocking(open).await.expect("a panic ends the process");
                 opened.map_err(|source| Error::Refused { path, source })?
@@ -84,7 +87,8 @@ impl Desk {
         *self.0.lock().expect("a panic ends the process") = stage;
     }
 
-    pub async fn answer(self, question: String) -> Result<Vec<u8>, (StatusCode, String)> {
+    pub async fn answer(self, uri: Uri, question: String) -> Result<Vec<u8>, (StatusCode, String)> {
+        let known = uri.query().and_then(|level| level.parse().ok()).unwrap_or(Level::ONE.number());
         let survey: Survey = transport::json::decode(question)
             .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         let answer = move || match &mut *self.0.lock().expect("a panic ends the process") {
@@ -93,12 +97,27 @@ impl Desk {
             }
             Stage::Replaying => Err((StatusCode::SERVICE_UNAVAILABLE, REPLAYING.into())),
             Stage::Empty(overview) => Ok(Finding::Overview(overview.clone())),
-            Stage::Open(node, directory) => node
+            // That command would leave the floor out, and so let earlier builds back in.
+            Stage::Open(.., floor) if known < floor.number() => Err((
+                StatusCode::CONFLICT,
+                format!(
+                    "its cluster has been finalized at level {floor}; run the command of the nodes' own build"
+                ),
+            )),
+            Stage::Open(node, directory, _) => node
                 .answer(&**directory, survey)
                 .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
         };
         let finding = tokio::task::spawn_blocking(answer).await.expect("a panic ends the process")?;
         Ok(ledger::contents::encode(&finding).bytes.into())
+    }
+}
+
+/// If the copy cannot be read, the survey finds that out too.
+fn floor_in(node: &mut Surveyed, directory: &Directory) -> Level {
+    match node.answer(directory, Survey::Catalogue) {
+        Ok(Finding::Catalogue(copy)) => metadata::level::of_copy(&copy).unwrap_or(Level::NEWEST),
+        _ => Level::ONE,
     }
 }
 

@@ -57,7 +57,7 @@ impl NodeStatus {
     pub fn router(self: &Arc<Self>) -> Router {
         let desk = self.desk.clone();
         let own = Router::new()
-            .route(SURVEY_PATH, post(move |question| desk.answer(question)))
+            .route(SURVEY_PATH, post(move |uri, question| desk.answer(uri, question)))
             .route(control::mandate::PATH, post(petition))
             .route("/caught-up", get(caught_up))
             .route("/limits/{changed}", get(limits))

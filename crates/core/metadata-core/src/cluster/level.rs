@@ -50,7 +50,7 @@ pub(crate) fn is_its_key(key: &str) -> bool {
 }
 
 /// The floor in a copy of a store. Every node of that store's cluster knew this level, and may have written by it.
-pub(crate) fn of_copy(copy: &Catalogue) -> Result<Level, Error> {
+pub fn of_copy(copy: &Catalogue) -> Result<Level, Error> {
     known(copy::record::<Floor>(copy, key::FLOOR)?.map_or(Level::ONE, |floor| floor.level))
 }
 

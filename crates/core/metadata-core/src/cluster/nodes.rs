@@ -16,7 +16,8 @@ pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<Clu
     create_at(store, settings, Level::NEWEST).await
 }
 
-pub(crate) async fn create_at(
+/// The same, but a new cluster begins at this level.
+pub async fn create_at(
     store: &impl Store,
     settings: ClusterSettings,
     level: Level,

@@ -84,8 +84,18 @@ impl Client {
 
     /// Waits until etcd answers, and creates a cluster there unless it has one.
     pub async fn create(urls: &[String], settings: ClusterSettings) -> Result<Self, Fatal> {
+        Self::create_at(urls, settings, ledger::Level::NEWEST).await
+    }
+
+    /// The same, but a new cluster begins at this level.
+    pub async fn create_at(
+        urls: &[String],
+        settings: ClusterSettings,
+        level: ledger::Level,
+    ) -> Result<Self, Fatal> {
         let endpoints = Endpoints::new(urls).await?;
-        let settings = persist("creating the cluster", || cluster::create(&endpoints, settings)).await?;
+        let settings =
+            persist("creating the cluster", || cluster::create_at(&endpoints, settings, level)).await?;
         Ok(Self::start(Backend::Etcd(endpoints), settings))
     }
 

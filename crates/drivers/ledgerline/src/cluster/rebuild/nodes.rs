@@ -82,7 +82,11 @@ pub async fn ask(url: &str, survey: &Survey) -> Result<Finding, Failure> {
         |reason: &dyn std::fmt::Display| Failure::Node(format!("{url} cannot be surveyed: {reason}"));
     let patience = if *survey == Survey::Overview { OVERVIEW_PATIENCE } else { READING_PATIENCE };
     loop {
-        let request = Request::post(format!("{}{SURVEY_PATH}", url.trim_end_matches('/')));
+        let request = Request::post(format!(
+            "{}{SURVEY_PATH}?{}",
+            url.trim_end_matches('/'),
+            ledger::Level::NEWEST.number()
+        ));
         let answer = call::send(request, transport::json::encode(survey), patience, usize::MAX).await;
         let answer = answer.map_err(|error| match error.likely_cause() {
             Some(cause) => failed(&format!("{error}. {cause}")),
