@@ -185,6 +185,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A lost packet ID still hid an order, if one release did not reach the device](lost-ids-were-released-only-once.md)
 - [A majority of the storage nodes missed a restore](a-majority-missed-a-restore.md)
 - [A member that was stuck kept a share's jobs](a-stuck-member-kept-a-shares-jobs.md)
+- [A member that woke from a pause said that it was ready](a-paused-member-said-that-it-was-ready.md)
 - [A mended head hid a hole](a-mended-head-hid-a-hole.md)
 - [A merged volume was deleted with its messages](a-late-read-made-a-volume-a-draft.md)
 - [A message above the announced size stopped its consumers](oversized-message-stopped-consumers.md)
@@ -266,6 +267,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A rebuild of etcd dropped the shards that had just been restored](a-rebuild-dropped-restored-shards.md)
 - [A rebuild renumbered the schemas of a feed that was being declared](a-rebuild-renumbered-a-new-feeds-schemas.md)
 - [A rebuild soon after a restore from a bucket had to give something up](a-rebuild-lacked-unopened-shards.md)
+- [A rebuild with the command of 0.1.0 undid `cluster finalize`](an-old-rebuild-undid-finalize.md)
 - [A rebuilt cluster passed for a copy](a-rebuild-passed-for-a-copy.md)
 - [A receipt followed one that was withheld, because a topic with many names was deleted](a-deletion-forgot-a-withheld-receipt.md)
 - [A receipt followed one that was withheld, because their producer's name had expired](a-name-expired-before-its-receipts.md)
@@ -368,6 +370,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A subscribe that came late took its own reader's place](a-late-subscribe-took-a-readers-place.md)
 - [A subscription at the latest began inside a commit](the-latest-began-inside-a-commit.md)
 - [A subscription that an operator prepared lacked the table](a-prepared-subscription-lacked-the-table.md)
+- [A subscription's first loss raised no alert](a-first-loss-raised-no-alert.md)
 - [A successor without memory gave up a chunked message that was finished](a-successor-gave-up-a-finished-message.md)
 - [A sum of sizes blurred the count of what expired](a-sum-blurred-an-expiry.md)
 - [A survey counted entries that had been cut off their file](truncated-entries-came-back.md)
@@ -746,11 +749,13 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The simulator's checker took a deposed seeker for a rival](the-checker-took-a-deposed-seeker-for-a-rival.md)
 - [The simulator's Java client counted its requests from zero](the-simulated-java-counted-from-zero.md)
 - [The source's retention leaves a gap in a migrated topic](retention-leaves-a-gap-in-a-migration.md)
+- [The status said "safe" of what it had not seen](the-status-called-missing-copies-safe.md)
 - [The terminal's commands took a pipe for the program behind it](a-pipe-took-acks-and-line-ends.md)
 - [The tests filled the disk](the-tests-filled-the-disk.md)
 - [The throttle answered a ping for its client, and resends were stored twice](throttle-answered-for-the-client.md)
 - [The upgrade of a restored site doubled messages at QoS 2](an-upgrade-passed-for-a-restore.md)
 - [Three faults inside the clients' table views](faults-of-table-views.md)
+- [Three ways in which members did not come back](members-did-not-come-back.md)
 - [Throughput collapsed when all disks were too slow](slow-disks-collapsed.md)
 - [TLS records without data kept a thread to themselves](empty-records-kept-a-thread.md)
 - [To a test, every object of the bucket looked deleted](every-object-looked-deleted.md)
@@ -779,10 +784,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Without etcd, a device needs its first topic](a-device-needs-its-first-topic.md)
 - [Without etcd, Kafka's clients were told that any name has one partition](without-etcd-any-name-had-one-partition.md)
 - [`--recover alone`, left behind, overwrote a healthy quorum](recover-alone-left-in-a-unit-file.md)
+- [`cluster finalize` passed a member that had gone back](finalize-passed-a-member-that-had-gone-back.md)
 - [`cluster init` dropped nodes from a larger cluster](init-dropped-nodes.md)
 - [`cluster init` put one machine into two racks](one-machine-was-in-two-racks.md)
 - [`cluster up` on a copy ran the original](a-copy-ran-the-original.md)
 - [`cluster up` started the old binary, so an upgrade seemed to work](up-started-the-old-binary.md)
+- [`cluster verify` passed a blank cluster](verify-passed-a-blank-cluster.md)
 - [`cluster verify` passed with every storage node down](verify-passed-with-every-node-down.md)
 - [`consume` reported success although its acks were lost](consume-loses-its-acks.md)
 - [`feeds delete` deleted an old topic whose name ends in `*`](feeds-delete-took-a-topic.md)

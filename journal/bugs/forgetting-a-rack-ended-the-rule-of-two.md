@@ -14,4 +14,4 @@ The active nodes' pledges still follow the active racks alone. Otherwise nodes o
 
 **Cost.** With two racks left, new messages get two copies until repair adds the third, and publishes wait while either rack is down. A cluster that gave up a rack before this fix, and has ever forgotten a node, has the rule again until it is lifted.
 
-**Tests.** `a_third_rack_brings_the_limit_and_only_an_operator_lifts_it`, which replaces the test that demanded the opposite, and `a_rebuild_without_one_of_three_racks_keeps_the_rule_of_two_until_it_is_lifted`. The simulator now holds a cluster to the promise after a rebuild that has lost a rack.
+**Tests.** `a_third_rack_brings_the_limit_and_only_an_operator_lifts_it`, which replaces the test that demanded the opposite, and `a_rebuild_without_one_of_three_racks_keeps_the_rule_of_two_until_it_is_lifted`. `a_rack_confirms_alone_only_after_a_witness_or_an_operators_word` now has its operator lift the rule. The simulator holds a cluster to the promise after a rebuild that has lost a rack.

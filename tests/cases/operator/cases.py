@@ -434,7 +434,58 @@ def dry_rebuild_by_another_build(folder):
         return written() == before and "earlier format" in said, said
 
 
+def verify_refuses_a_blank_cluster(folder):
+    """The member and one storage node return on empty disks, and nobody has rebuilt etcd."""
+    with Site(folder) as site:
+        site.up()
+        site.produce("scans", "confirmed")
+        site.kill()
+        for name in "meta-0", "storage-2":
+            site.replace_disk(name)
+        site.up("meta")
+        site.start("storage")
+        require(wait_until(lambda: site.ready("storage-2"), 60), "the emptied node has not joined")
+        passes, said = site.command("cluster", "verify")
+        return not passes and "no cluster that is served" in said, said
+
+
+def status_names_stopped_shards(folder):
+    """etcd is put back to before the shard's last takeover. Every node is ready all the same."""
+    with Site(folder) as site:
+        site.up()
+        site.produce("scans", "early")
+        site.kill("meta")
+        shutil.copytree(site.data("meta-0"), folder / "backup")
+        site.up("meta")
+        site.restart_brokers()
+        site.produce("scans", "late")
+        site.kill()
+        site.replace_disk("meta-0", folder / "backup")
+        site.up("meta", "storage")
+        site.start("broker")
+        require(wait_until(lambda: site.metric("broker_shards_stuck", "broker") and site.ready(), 90), "the shard has not stopped")
+        passes, said = site.command("cluster", "status")
+        return not passes and "shards have stopped" in said, said
+
+
+def moved_member_returns(folder):
+    """A member's HTTP port moves, and only its own settings say so. Later all three members restart."""
+    with Cluster(folder / "cluster", 7000, meta=3) as site:
+        site.up("meta")
+        site.kill("meta-2")
+        config, node = site.folder / "meta-2/config.toml", site.nodes["meta-2"]
+        old, new = f":{node['ports'][1]}", f":{node['ports'][1] + 5}"
+        config.write_text(config.read_text().replace(old, new))
+        node["ready_url"] = node["ready_url"].replace(old, new)
+        site.up("meta-2")
+        wait_until(lambda: all((site.data(name) / "etcd/moves").exists() for name in ("meta-0", "meta-1")), 30)
+        site.kill()
+        site.start("meta")
+        return wait_until(lambda: site.ready("meta"), 60), f"{[site.readiness(name) for name in site.names('meta')]}"
+
+
 CASES = by_name(
+    verify_refuses_a_blank_cluster, status_names_stopped_shards, moved_member_returns,
     consume_keys, consume_encrypted, dry_rebuild_by_another_build,
     size_zero, ttl_lifted, forget_damaged, verify_journal, caught_up_early, forget_address, standalone_damage,
     silent_read, standalone_first_start, member_first_start, lost_tail, refused_unsubscribe, consume_latest, consume_ack,

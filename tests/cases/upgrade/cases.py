@@ -201,6 +201,8 @@ OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again,
 OTHERS += [old_etcd_is_gone, what_is_refused, rolling.rolls_forward_and_back, rolling.frozen_old_broker_stops, rolling.rebuild_keeps_the_level]
 OTHERS += [rolling.standalone_finalizes_itself, rolling.restore_needs_the_points_level]
 OTHERS += [way_back.retained_outgrow_the_way_back]
+OTHERS += [rolling.wait_misses_no_old_node, rolling.member_goes_back_before_finalize, rolling.mixed_members_found_a_cluster]
+OTHERS += [rolling.old_command_cannot_rebuild]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),

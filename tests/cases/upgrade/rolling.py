@@ -51,7 +51,7 @@ class Mixed(Cluster):
 
     def last_words(self):
         """What nodes have said as they stopped unasked."""
-        logs = {name: (self.folder / f"{name}.log").read_text() for name in self.names()}
+        logs = {name: (self.folder / f"{name}.log").read_text() for name in self.names() if (self.folder / f"{name}.log").exists()}
         return [f"{name}: {line}" for name, log in logs.items() for line in re.findall(r"^(?:error: |thread '.*panicked).*", log, re.MULTILINE)]
 
 
@@ -259,3 +259,59 @@ def restore_needs_the_points_level(folder):
         heir.up("broker")
         expect(heir.payloads("trucks", PATIENCE) == ["before"] and heir.level() == "2", "the topic or the level has changed")
     return "it is restored once it is finalized"
+
+
+def wait_misses_no_old_node(folder):
+    """Only one broker has been upgraded. A broker and a member of release 0.1.0 are then stopped in turn, for their own upgrades."""
+    with Mixed(folder, meta=3, storage=3, brokers=2, shards=4) as cluster:
+        cluster.up()
+        cluster.restart("broker-0", NEW)
+        url = cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")
+        waits = lambda seconds: ledgerline("cluster", "status", "--url", url, "--wait", f"{seconds}s", seconds=seconds + 30)
+        for name in "meta-0", "broker-1":
+            expect(*waits(PATIENCE))
+            cluster.kill(name)
+            expect(wait_until(lambda name=name: f"{name} is silent" in waits(1)[1], 30), f"{name} is not missed")
+            cluster.up(name)
+    return "both are waited for"
+
+
+def member_goes_back_before_finalize(folder):
+    """The listing of the member's newer process is still there."""
+    with Mixed(folder, meta=1, storage=3, brokers=1, shards=1) as cluster:
+        cluster.up()
+        for name in cluster.names():
+            cluster.restart(name, NEW)
+        require(wait_until(lambda: cluster.command("cluster", "finalize", "--check")[0], PATIENCE), "the upgrade does not end")
+        cluster.restart("meta-0", OLD)
+        succeeded, said = cluster.command("cluster", "finalize")
+        expect(not succeeded and "meta-0 runs an earlier build" in said and "nothing was changed" in said, said)
+    return "it is refused"
+
+
+def mixed_members_found_a_cluster(folder):
+    """Any of them may be the one that founds it, so two of the three run this build."""
+    with Mixed(folder, meta=3, storage=3, brokers=1, shards=1) as cluster:
+        for name in "meta-0", "meta-1":
+            cluster.nodes[name]["command"][0] = NEW
+        for _ in range(3):
+            cluster.start("meta")
+            expect(wait_until(lambda: cluster.last_words() or cluster.ready("meta"), PATIENCE), "they form no quorum")
+            expect(not cluster.last_words(), f"{cluster.last_words()}")
+            cluster.kill()
+            for name in cluster.names("meta"):
+                cluster.replace_disk(name)
+    return "none is barred"
+
+
+def old_command_cannot_rebuild(folder):
+    """It would leave the cluster at level 1."""
+    with Cluster(folder, meta=1, storage=3, brokers=1, shards=1) as cluster:
+        cluster.up()
+        cluster.must("PUT", "tenants/fleet", {})
+        os.environ["LEDGERLINE"] = OLD
+        succeeded, said = cluster.rebuild_etcd()
+        os.environ["LEDGERLINE"] = NEW
+        expect(not succeeded and "finalized at level" in said, said)
+        expect(*cluster.rebuild_etcd())
+    return "the nodes answer only this build's command"

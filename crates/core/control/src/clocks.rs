@@ -73,9 +73,15 @@ impl Setting {
         Self { offset, is_borne_out, earliest: offset, latest: offset }
     }
 
-    /// Whether limits may drop messages by this time.
+    /// The offset that the process goes by. Clocks are never quite in step, and a time that gives way to so small a
+    /// difference need not stop the limits. The next comparison starts from `offset` all the same.
+    pub fn in_force(self) -> i64 {
+        if self.offset - self.earliest <= TOLERANCE { self.earliest } else { self.offset }
+    }
+
+    /// Whether limits may drop messages by that time.
     pub fn is_trusted(self) -> bool {
-        self.is_borne_out && self.earliest == self.offset
+        self.is_borne_out && self.earliest == self.in_force()
     }
 
     /// Whether a clock that may be right is far from this time.
@@ -134,9 +140,7 @@ impl Readings {
         };
         let earliest = sorted(|it| it.clock + it.error_max)[votes.len() - 1 - wrong_max].min(setting.offset);
         let latest = sorted(|it| it.clock - it.error_max)[wrong_max].max(setting.offset);
-        // Clocks are never quite in step. A time that gives way to so small a difference need not stop the limits.
-        let offset = if setting.offset - earliest <= TOLERANCE { earliest } else { setting.offset };
-        Setting { offset, earliest, latest, ..setting }
+        Setting { earliest, latest, ..setting }
     }
 
     /// A rack that is lost may have had most of the machines, and limits must go on without it.
@@ -429,7 +433,7 @@ mod tests {
                 setting = readings(clocks[0], &others).conclude(setting, 1);
                 let Some(it) = setting else { continue };
                 assert!(it.earliest <= 0 && 0 <= it.latest, "{it:?} from {} and {others:?}", clocks[0]);
-                assert!(!it.is_trusted() || it.offset <= 0);
+                assert!(!it.is_trusted() || it.in_force() <= 0);
             }
         }
     }
@@ -437,6 +441,6 @@ mod tests {
     #[test]
     fn two_machines_whose_clocks_are_a_little_apart_go_on_dropping() {
         let setting = readings(0, &[Some(-3_000), None]).conclude(RIGHT, 2).unwrap();
-        assert!(setting.is_trusted() && (setting.offset, setting.latest) == (-3_000, 0));
+        assert!(setting.is_trusted() && (setting.in_force(), setting.latest) == (-3_000, 0));
     }
 }

@@ -151,7 +151,7 @@ impl ClockCheck {
         };
         let sample = machines.values().sample(&mut rand::rng(), SAMPLE);
         let answers = join_all(sample.into_iter().map(|address| clock_of(address))).await;
-        is_confirmed_by(setting.offset, &Vec::from_iter(answers.into_iter().flatten()))
+        is_confirmed_by(setting.in_force(), &Vec::from_iter(answers.into_iter().flatten()))
     }
 
     async fn compare(&self, own: i64) {
@@ -179,9 +179,9 @@ impl ClockCheck {
     }
 
     fn go_by(&self, setting: Option<Setting>) {
-        let Some(Setting { offset, earliest, latest, .. }) = setting else { return };
-        Clock::set_offset(offset, earliest..=latest);
-        self.setting.send_replace(setting);
+        let Some(setting) = setting else { return };
+        Clock::set_offset(setting.in_force(), setting.earliest..=setting.latest);
+        self.setting.send_replace(Some(setting));
     }
 
     /// Returns whether there was anything to warn of.

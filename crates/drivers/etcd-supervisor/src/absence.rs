@@ -8,14 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use metadata::Endpoints;
 use tokio::time::{sleep, timeout};
 use transport::call;
-
-use crate::state::State;
 
 /// A member answers with the [`Names`] that are silent for it, or with none if it runs no etcd.
 pub const PATH: &str = "/member/silent";
@@ -83,12 +82,16 @@ impl Absence {
 }
 
 /// Keeps the member's [`Absence`] up to date while its etcd runs.
-pub async fn watch(state: &State, local: &Endpoints) -> Infallible {
-    let absence = || state.absence.lock().expect("a panic ends the process");
+pub async fn watch(
+    absence: &Mutex<Absence>,
+    local: &Endpoints,
+    others: impl Fn() -> BTreeMap<String, String>,
+) -> Infallible {
+    let absence = || absence.lock().expect("a panic ends the process");
     *absence() = Absence::default();
     let mut client_urls = BTreeMap::new();
     loop {
-        let others = state.others();
+        let others = others();
         // etcd lists its members only while it has a leader.
         if others.keys().any(|name| !client_urls.contains_key(name))
             && let Ok(Ok(list)) =

@@ -13,7 +13,7 @@ use metadata::kv::Store;
 use metadata::{Client, Endpoints, key, roll_call};
 use tokio::time::sleep;
 
-use crate::state::State;
+use crate::state::{PROVE_QUORUM_EVERY, State};
 use crate::{Config, Error, origin};
 
 pub const POLL: Duration = Duration::from_millis(25);
@@ -21,8 +21,6 @@ pub const POLL: Duration = Duration::from_millis(25);
 const VOUCH_EVERY: Duration = Duration::from_millis(50);
 /// A member that has lost its quorum says so itself, by naming no leader.
 const ASK_EVERY: Duration = Duration::from_millis(500);
-/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum. Each wakes every member.
-pub const PROVE_QUORUM_EVERY: Duration = Duration::from_secs(3);
 
 /// Converts the records that an earlier build has written, and tells how many it has read so far. It runs once etcd has
 /// a quorum, before the member itself reads any.

@@ -14,8 +14,10 @@ use crate::release::Release;
 use crate::{Config, origin, wal};
 
 pub const REPORT_PATH: &str = "/member";
+/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum. Each wakes every member.
+pub const PROVE_QUORUM_EVERY: Duration = Duration::from_secs(3);
 /// Twice the time between two proofs.
-const PROOF_LASTS: Duration = crate::serving::PROVE_QUORUM_EVERY.saturating_mul(2);
+const PROOF_LASTS: Duration = PROVE_QUORUM_EVERY.saturating_mul(2);
 
 /// The answer to `GET /member`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

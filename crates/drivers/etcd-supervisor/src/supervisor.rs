@@ -115,7 +115,7 @@ impl Supervisor {
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
             () = damage::await_proof(state, local), if self.others.len() > 1 => Ok(Ending::Damaged),
             next = await_next_release(state, release), if self.upgrade.is_some() => next,
-            never = absence::watch(state, local), if self.others.len() > 1 => match never {},
+            never = absence::watch(&state.absence, local, || state.others()), if self.others.len() > 1 => match never {},
             never = crate::eviction::remove_revoked_members(&state.config, local), if self.others.len() > 1 => match never {},
             never = defragment::keep_small(state, local) => match never {},
             never = crate::moves::note(state, local), if !self.others.is_empty() => match never {},

@@ -155,8 +155,8 @@ impl Survey {
                 && node.gauge(word_of(*role)).is_none()
                 && !(*role == Role::Storage && self.is_lost(name))
         });
-        let members = self.are_members_unknown.then_some("etcd's members");
-        let names = listed(unheard.map(|((_, name), _)| name.as_str()).chain(members))?;
+        let members = self.are_members_unknown.then(|| "etcd's members".into());
+        let names = listed(unheard.map(|((_, name), _)| name).chain(&members))?;
         Some(finding(Concern::Unknown, format!("No word yet from {names}."), ""))
     }
 

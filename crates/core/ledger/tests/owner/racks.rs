@@ -110,13 +110,15 @@ fn a_fourth_rack_stands_in_for_an_absent_one() {
 
 #[test]
 fn a_third_rack_brings_the_limit_and_only_an_operator_lifts_it() {
+    let mut cluster = claimed(3, &["x/1", "x/2", "y/1"]);
+    cluster.start("z/1");
+    cluster.wait(1_500);
+    assert_eq!(racks(&cluster), "xyz");
     for state in [StorageState::Draining, StorageState::Lost] {
-        let mut cluster = claimed(3, &["x/1", "x/2", "y/1"]);
-        cluster.start("z/1");
-        cluster.wait(1_500);
-        assert_eq!(racks(&cluster), "xyz");
+        let mut cluster = claimed(3, &["x/1", "x/2", "y/1", "z/1"]);
+        cluster.kill("z/1");
         cluster.set_state("z/1", state);
-        cluster.wait(1_500);
+        cluster.wait(5_000);
         assert_eq!(racks(&cluster), "-xy");
 
         cluster.kill("y/1");

@@ -257,12 +257,14 @@ fn a_rack_confirms_alone_only_after_a_witness_or_an_operators_word() {
         let mut cluster = in_three_racks();
         OTHER_RACKS.into_iter().for_each(|node| cluster.kill(node));
         cluster.set_state("z/1", StorageState::Draining);
+        cluster.lift_rack_rule();
         sign(&mut cluster, &RACK);
         cluster.tell("old");
         cluster.append("old", "a");
         cluster.wait(5_000);
         assert_eq!(cluster.confirmed("old").len(), 0);
         allow(&mut cluster);
+        cluster.lift_rack_rule();
         sign(&mut cluster, &RACK);
         cluster.tell("old");
         cluster.wait(5_000);

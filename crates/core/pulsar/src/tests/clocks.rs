@@ -398,7 +398,7 @@ fn an_owner_whose_clock_may_be_ahead_ends_no_delay_early() {
     let due = rig.now.wall.0 as i64 + 5_000;
     (rig.now.wall.0, rig.now.doubt.earlier) = (rig.now.wall.0 + 9_000, 9_000);
     rig.fill_with(1, |_, metadata| metadata.deliver_at = Some(due));
-    rig.wait(4_999);
+    rig.wait(5_000);
     assert_eq!(rig.received(A), [0; 0]);
     rig.wait(1);
     assert_eq!(rig.received(A), [0]);

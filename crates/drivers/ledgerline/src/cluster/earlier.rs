@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
 use transport::Host;
 
-use super::layout::Place;
+use super::place::{Place, port_of};
 use crate::manifest::{Manifest, Node, Role};
 
 /// It has no nodes if the directory is new.
@@ -137,9 +137,4 @@ impl Laid {
         let named = self.settings().and_then(|settings| settings.get("data_dir")?.as_str());
         home.zip(named).is_some_and(|(home, named)| home.join("data") == Path::new(named))
     }
-}
-
-/// The port of the address under this key.
-pub fn port_of(settings: &Table, key: &str) -> Option<u16> {
-    settings.get(key)?.as_str()?.rsplit_once(':')?.1.parse().ok()
 }

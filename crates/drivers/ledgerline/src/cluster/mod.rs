@@ -9,8 +9,9 @@ mod hosts;
 mod init;
 mod layout;
 mod node_settings;
+mod place;
 mod promote;
-pub mod racks;
+mod racks;
 mod rebuild;
 mod restore;
 mod selection;
@@ -21,7 +22,7 @@ mod up;
 mod upgrade;
 
 use anyhow::Result;
-pub use init::RoleSetting;
+pub use node_settings::RoleSetting;
 use selection::Selection;
 
 use crate::{context, maintenance};

@@ -5,15 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use ledger::Replication;
 use toml::{Table, Value};
 
-use super::RoleSetting;
-use super::earlier::{Earlier, port_of};
-use super::layout::{Layout, Place};
+use super::earlier::Earlier;
+use super::layout::Layout;
+use super::place::{Place, port_of};
 use crate::manifest::Role;
 use crate::security::host_dir;
+use crate::settings::Setting;
 
 /// The keys that a new node does not take from its fellow, although it may get none of its own.
 const NEVER_SHARED: [&str; 4] = ["rack", "door", "mqtt", "await_rebuild"];
@@ -154,5 +156,38 @@ impl Plan<'_> {
 
     fn address(&self, port: u16) -> Value {
         format!("{}:{port}", if self.is_on_hosts { "0.0.0.0" } else { "127.0.0.1" }).into()
+    }
+}
+
+/// `ROLE:KEY=VALUE`.
+#[derive(Clone)]
+pub struct RoleSetting {
+    role: Role,
+    setting: Setting,
+}
+
+impl RoleSetting {
+    /// The kind of node that it is for.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub fn apply(&self, role: Role, config: &mut Table) {
+        if self.role == role {
+            self.setting.apply(config);
+        }
+    }
+}
+
+impl FromStr for RoleSetting {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (role, setting) = text.split_once(':').ok_or("write it as ROLE:KEY=VALUE")?;
+        let role = Role::START_ORDER.into_iter().find(|known| known.name() == role);
+        Ok(Self {
+            role: role.ok_or("the roles are meta, storage, broker and gateway")?,
+            setting: setting.parse()?,
+        })
     }
 }

@@ -10,7 +10,8 @@ use ledger::racks::{RACKS_MIN, named};
 use transport::Host;
 
 use super::earlier::Earlier;
-use super::layout::{Layout, Place};
+use super::layout::Layout;
+use super::place::Place;
 use crate::manifest::Role;
 
 const ROLES: [Role; 2] = [Role::Storage, Role::Broker];
@@ -80,20 +81,6 @@ pub fn assign(layout: &Layout, earlier: &Earlier, wish: &Wish) -> Result<BTreeMa
         tell_dealt(layout, &machines);
     }
     Ok(racks)
-}
-
-/// Says of one machine whose storage nodes are in two racks that they are.
-pub fn find_split<'a>(storage: impl IntoIterator<Item = (Host, &'a str)>) -> Option<String> {
-    let mut seen = BTreeMap::new();
-    storage.into_iter().filter(|(host, _)| !host.is_loopback()).find_map(|(host, rack)| {
-        let other = *seen.entry(host.clone()).or_insert(rack);
-        (other != rack).then(|| {
-            format!(
-                "the machine {host} has storage nodes in both {other} and {rack}, so it can acknowledge a message alone. \
-                 Give all its nodes one `rack`, and restart them one at a time"
-            )
-        })
-    })
 }
 
 fn machine_of(place: &Place) -> String {

@@ -21,9 +21,9 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     args.access.run(async |etcd| {
-        super::ensure_founded(&etcd).await?;
         let (present, newest) = (in_force::level(&etcd).await?, Level::NEWEST);
         if present == newest {
+            super::ensure_founded(&etcd).await?;
             println!("The cluster is at level {newest} already, which is the highest that this build knows.");
             return Ok(());
         }

@@ -13,7 +13,7 @@ mod rebuildable;
 mod reliance;
 pub mod retire;
 pub mod skip_absent;
-mod spread;
+pub mod spread;
 pub mod verify;
 
 use std::path::PathBuf;

@@ -1,6 +1,8 @@
 //! What operators' commands say about racks: whether the generations are spread over them, and what a node's
 //! leaving does to that.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use ledger::racks::{Rack, Racks, Spread};
 use ledger::{Key, NodeName, Replication, StorageRecord, StorageState};
@@ -8,7 +10,6 @@ use transport::Host;
 
 use super::copies::Nodes;
 use super::listed;
-use crate::cluster::racks;
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -46,9 +47,7 @@ impl<'a> Layout<'a> {
         let active = self.nodes.values().filter(|node| node.state == StorageState::Active);
         let machines =
             active.filter_map(|node| Some((Host::with_port(&node.address).ok()?.0, node.rack.as_deref()?)));
-        if let Some(split) =
-            racks::find_split(machines).filter(|_| self.racks.limit(self.replication).is_some())
-        {
+        if let Some(split) = find_split(machines).filter(|_| self.racks.limit(self.replication).is_some()) {
             bail!(split);
         }
         let faults: Vec<_> = generations.iter().filter_map(|seated| self.fault(seated)).collect();
@@ -128,4 +127,18 @@ impl<'a> Layout<'a> {
         let seats = if is_last { self.replication.seats() } else { self.replication.write_quorum() };
         others.room_for(self.replication, seats) < self.racks.room_for(self.replication, seats)
     }
+}
+
+/// Says of one machine whose storage nodes are in two racks that they are.
+pub fn find_split<'a>(storage: impl IntoIterator<Item = (Host, &'a str)>) -> Option<String> {
+    let mut seen = BTreeMap::new();
+    storage.into_iter().filter(|(host, _)| !host.is_loopback()).find_map(|(host, rack)| {
+        let other = *seen.entry(host.clone()).or_insert(rack);
+        (other != rack).then(|| {
+            format!(
+                "the machine {host} has storage nodes in both {other} and {rack}, so it can acknowledge a message alone. \
+                 Give all its nodes one `rack`, and restart them one at a time"
+            )
+        })
+    })
 }

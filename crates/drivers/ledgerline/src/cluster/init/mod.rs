@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use ledger::Replication;
@@ -15,14 +14,15 @@ use transport::Host;
 
 use super::earlier::Earlier;
 use super::hosts::Hosts;
-use super::layout::{Layout, MOST_BROKER_THREADS, Place, as_before, in_turn};
-use super::node_settings::Plan;
+use super::layout::{Layout, as_before, in_turn};
+use super::node_settings::{Plan, RoleSetting};
+use super::place::{MOST_BROKER_THREADS, Place};
 use super::{gateways, racks};
 use crate::exposure::Exposure;
 use crate::interpret::interpret;
+use crate::maintenance::spread::find_split;
 use crate::manifest::{Manifest, Node, Role};
 use crate::security::host_dir;
-use crate::settings::Setting;
 
 const DEFAULT_NODES_PER_ROLE: usize = 3;
 const DEFAULT_BASE_PORT: u16 = 7000;
@@ -193,7 +193,7 @@ fn check_racks(plan: &Plan, configs: &[Table]) -> Result<()> {
     let machines =
         storage().zip(&names).filter_map(|((it, _), rack)| Some((it.host.clone(), rack.as_deref()?)));
     let (replication, seats) = (plan.replication, plan.replication.seats());
-    let problem = match (racks::find_split(machines), racks.shortfall(replication)) {
+    let problem = match (find_split(machines), racks.shortfall(replication)) {
         (Some(split), _) => split,
         (None, Some(shortfall)) if racks.count() >= RACKS_MIN => {
             format!("{shortfall}; choose --ack-quorum 2 or more")
@@ -333,39 +333,6 @@ impl Args {
         self.set.iter().for_each(|setting| setting.apply(Role::Broker, &mut set));
         let is_port_free = threads < MOST_BROKER_THREADS && !set.contains_key("threads");
         self.doors || (self.hosts.is_some() && is_port_free && !earlier.exists())
-    }
-}
-
-/// `ROLE:KEY=VALUE`.
-#[derive(Clone)]
-pub struct RoleSetting {
-    role: Role,
-    setting: Setting,
-}
-
-impl RoleSetting {
-    /// The kind of node that it is for.
-    pub fn role(&self) -> Role {
-        self.role
-    }
-
-    pub fn apply(&self, role: Role, config: &mut Table) {
-        if self.role == role {
-            self.setting.apply(config);
-        }
-    }
-}
-
-impl FromStr for RoleSetting {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (role, setting) = text.split_once(':').ok_or("write it as ROLE:KEY=VALUE")?;
-        let role = Role::START_ORDER.into_iter().find(|known| known.name() == role);
-        Ok(Self {
-            role: role.ok_or("the roles are meta, storage, broker and gateway")?,
-            setting: setting.parse()?,
-        })
     }
 }
 
