@@ -107,6 +107,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A dispatch rate lost a chunked message](a-rate-lost-a-chunked-message.md)
 - [A displaced process took a seat after its successor had caught up](a-displaced-process-took-a-seat.md)
 - [A door hung up on a URL](a-door-hung-up-on-a-url.md)
+- [A drain waited for a revision that never came](a-drain-waited-for-a-revision-that-never-came.md)
 - [A drained node took messages again](a-drained-node-took-messages-again.md)
 - [A drop among chunks was not counted](a-drop-among-chunks-was-not-counted.md)
 - [A dry run of a rebuild converted the disks](a-dry-rebuild-converted-the-disks.md)

@@ -100,6 +100,11 @@ pub async fn saved_by(
     Ok(saved_up_to(&nodes, &saved, replication))
 }
 
+/// Makes a change of the catalogue that changes nothing, and returns its revision. A copy that has reached it has all before.
+pub async fn touch(store: &impl Store) -> Result<Revision, Error> {
+    Ok(store.transact(Txn::of([Op::put(key::CATALOGUE_TOUCHED.into(), &())])).await?.revision)
+}
+
 /// How many namespaces, topics and versions of schemas a copy has.
 pub(crate) fn counts(copy: &Catalogue) -> [usize; 3] {
     [key::NAMESPACES, key::TOPICS, key::SCHEMAS].map(|prefix| items(copy, prefix).count())

@@ -187,9 +187,12 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
 }
 
 /// Only some nodes keep the catalogue, and the next ones begin some seconds after those are set to drain.
+///
+/// It waits for a write of its own. A copy that has just begun names a revision at which nothing in the catalogue has
+/// changed, so in an idle cluster older copies would never reach that.
 async fn await_catalogue_elsewhere(etcd: &Client) -> Result<()> {
     let replication = etcd.settings().replication;
-    let saved = copy::saved(etcd, replication).await?;
+    let saved = copy::touch(etcd).await?;
     while copy::saved_by(etcd, replication, |node| node.state == StorageState::Active).await? < saved {
         tokio::time::sleep(LOOK_EVERY).await;
     }
