@@ -1,5 +1,6 @@
 """What goes wrong only in a large cluster, or under a large or uneven load. These cases judge counts, and not times."""
 
+import itertools
 import json
 import re
 import subprocess
@@ -25,10 +26,19 @@ def count(cluster, metric):
     return cluster.metric(metric, metric.partition("_")[0]) or 0
 
 
-def lanes_of(cluster, prefix):
-    """A topic for each port of a lane."""
+def topics_by_lane(cluster):
+    """The port of each lane, in their order, with one of its topics."""
     with wire.Connection(cluster.nodes["broker-0"]["ports"][0]) as connection:
-        return dict(sorted({connection.lookup(f"{prefix}{number}-0"): f"{prefix}{number}" for number in range(200)}.items()))
+        return sorted({connection.lookup(f"scans-{number}"): f"scans-{number}" for number in range(200)}.items())
+
+
+def publish_steadily(port, topic, bytes_per_second):
+    with wire.Connection(port) as connection:
+        connection.attach(topic, "truck")
+        began = time.monotonic()
+        for sequence in itertools.count():
+            time.sleep(max(0, began + sequence / 20 - time.monotonic()))
+            connection.publish([wire.message("truck", sequence, bytes(int(bytes_per_second / 20)))])
 
 
 def no_feed_in_a_large_cluster(folder):
@@ -90,17 +100,17 @@ def catch_up_from_the_bucket_passes_memory_bytes(folder):
 
 
 def burst_empties_a_broker(folder):
-    """One application publishes to one topic as fast as it can for 18 s, beside a quiet fleet. The control does not balance."""
+    """One application publishes to one topic as fast as it can for 18 s, beside a quiet fleet. In the control it is gentle."""
     in_memory(folder, "4g")
-    with Cluster(folder, "broker:threads=1", *["broker:balance=false"] * CONTROL, meta=1, storage=3, brokers=3, shards=96) as cluster:
+    with Cluster(folder, "broker:threads=1", meta=1, storage=3, brokers=3, shards=96) as cluster:
         cluster.up()
         cluster.load(*FLEET, "--topics", 3000, "--rate", 10_000, "--message-bytes", 28, "--duration", 200, "--no-subscriptions")
         shards = lambda: [int(cluster.metric("broker_shards", name) or 0) for name in cluster.names("broker")]
         require(wait_until(lambda: sum(shards()) == 96 and min(shards()) > 24, 60), "the shards were never even")
-        burst = "--topic-prefix", "import", "--topics", 1, "--producers", 8, "--producer-sockets", 8, "--rate", 2_000_000, "--shed"
-        cluster.load(*burst, "--max-pending", 50_000, "--message-bytes", 28, "--no-subscriptions", "--duration", 18).wait()
+        burst = "--topic-prefix", "import", "--topics", 1, "--producers", 8, "--producer-sockets", 8, "--shed", "--max-pending", 50_000
+        cluster.load(*burst, "--rate", 1000 if CONTROL else 2_000_000, "--message-bytes", 28, "--no-subscriptions", "--duration", 18).wait()
         is_even = wait_until(lambda: min(shards()) >= 16, 60)
-        return is_even, f"a minute after the burst at most, the brokers have {shards()} shards"
+        return is_even, f"after the burst the brokers have {shards()} shards"
 
 
 def hot_lanes_share_a_node(folder):
@@ -110,12 +120,11 @@ def hot_lanes_share_a_node(folder):
     settings = "broker:threads=8", f"broker:storage_node_bytes_per_second={limit}"
     with Cluster(folder, *settings, "storage:journal_bytes=33554432", meta=1, storage=15, racks=3, brokers=1, shards=8) as cluster:
         cluster.up()
-        prefixes = list(lanes_of(cluster, "lane").values())
-        require(len(prefixes) == 8, "a lane has no topic")
-        busy = prefixes if CONTROL else prefixes[0:3:2]
-        flags = "--topics", 1, "--rate", 20, "--duration", 90, "--no-subscriptions", "--quiet"
-        for prefix in busy:
-            cluster.load(*flags, "--topic-prefix", prefix, "--message-bytes", int(1.8 * limit / len(busy) / 20))
+        lanes = topics_by_lane(cluster)
+        require(len(lanes) == 8, "a lane has no topic")
+        busy = lanes if CONTROL else [lanes[0], lanes[2]]
+        for port, topic in busy:
+            threading.Thread(target=publish_steadily, args=[port, topic, 1.8 * limit / len(busy)], daemon=True).start()
         time.sleep(50)
         taken = lambda: [cluster.metric("storage_appended_bytes_total", name) for name in cluster.names("storage")]
         before, began = taken(), time.monotonic()
