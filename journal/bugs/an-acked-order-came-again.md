@@ -6,7 +6,7 @@
 
 **Cause.** The edge forgot a delivery at its `PUBACK`. The ack was lost with the owner, or with a run that had ended, so the next run offered the message again.
 
-**Fix.** The edge remembers each ack until the topic says that it is saved, and answers a repeated offer by itself. The topic says so with the commit that is due anyway, and is asked after a second if that news is lost. We chose against remembering the last acks for good, which would swallow what an operator's rewind brings, and against holding the stream's confirmation back, which would have had every ack repeated. After an accepted loss an offset may name another message, so a run begins by telling its history's skips, and the edge then forgets.
+**Fix.** The edge remembers each ack until the topic says that it is saved, and answers a repeated offer by itself. The topic says so with the commit that is due anyway, and is asked after a second if that news is lost. We chose against remembering the last acks for good, which would swallow what an operator's rewind brings, and against holding the stream's confirmation back, which would have had every ack repeated. After an accepted loss an offset may name another message, so a run begins by telling its history's skips, and the edge then forgets. It also forgets when a run begins with a message whose ack was saved, which shows a rewind. Our first version did not, and a replay then lacked the messages that had been under way.
 
 **Cost.** One more note for each turn in which a run has acks at QoS 1. A link waits while 4,096 entries are unsaved, and the topic hurries a commit at every 1,024. Three letters are new at level 2, so a cluster that is not finalized still repeats such a message.
 

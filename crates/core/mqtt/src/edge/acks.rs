@@ -22,6 +22,8 @@ pub struct UnsavedAcks {
     /// so each below that index is acked too, unless it is in flight.
     entries: SmallMap<(Source, u64), (u32, Time)>,
     asks_at: Time,
+    /// The offset after the last entry of its own subscription that the device has been sent at level 1.
+    pub sent_end: u64,
 }
 
 impl UnsavedAcks {
@@ -50,11 +52,11 @@ impl UnsavedAcks {
         }
     }
 
-    /// The device asks for the retained messages anew.
-    pub fn forget_retained(&mut self) {
-        let retained =
-            self.entries.iter().map(|(&entry, _)| entry).take_while(|own| own.0 == Source::Retained);
-        self.on_saved(&retained.collect::<Vec<_>>());
+    /// The messages from this source are to come again, as retained ones do for each `SUBSCRIBE`.
+    pub fn forget(&mut self, source: Source) {
+        let own =
+            self.entries.iter_from(&(source, 0)).map(|(&entry, _)| entry).take_while(|own| own.0 == source);
+        self.on_saved(&own.collect::<Vec<_>>());
     }
 
     pub fn is_question_due(&self, now: Time) -> bool {

@@ -141,6 +141,8 @@ pub struct Run {
     pub number: u64,
     /// Whether it takes the place of one that has failed.
     is_restart: bool,
+    /// Whether it has offered a message of the guest's own subscription at level 1.
+    pub has_offered: bool,
     /// See [`Parcel::Finished`](topics::devices::Parcel::Finished).
     pub finished_at: Option<u64>,
     /// Until when a packet may wait for that, and whether it may now.
@@ -386,6 +388,7 @@ impl Link {
         *run = Some(Run {
             number: *runs,
             is_restart: run.is_some(),
+            has_offered: false,
             finished_at: None,
             finishes_by: lane.now().time + FINISHING_MAX,
             may_finish: lane.level() >= Level::TWO,

@@ -8,7 +8,7 @@ use mqtt_proto::v5::{
 };
 use records::TopicName;
 use security::Right;
-use topics::devices::{Change, Filter};
+use topics::devices::{Change, Filter, Source};
 
 use super::ids::LinkIndex;
 use super::link::{Link, Stage, Subscriber};
@@ -190,7 +190,7 @@ fn add(
         tag,
     };
     if wants_retained {
-        subscriber.acks.forget_retained();
+        subscriber.acks.forget(Source::Retained);
     }
     change_of(subscriber).added.push((filter, wants_retained));
     Ok((index, level))

@@ -63,6 +63,20 @@ fn an_acked_message_comes_again_if_an_operator_rewinds_its_subscription() {
 }
 
 #[test]
+fn a_replay_lacks_none_of_the_messages_that_were_under_way_at_the_rewind() {
+    for is_acked_at_once in [true, false] {
+        let (mut rig, screen, first) = screen_with_an_order("orders", message(1, "orders", 1));
+        exchange(&mut rig, screen, acks(&first));
+        (2..4).for_each(|bytes| send(&mut rig, message(1, "orders", bytes)));
+        let under_way = exchange(&mut rig, screen, Vec::new());
+        operate(&mut rig, Verb::SeekTime { name: "mqtt:screen".into(), time: WallTime(0) });
+        let mut replay = if is_acked_at_once { Vec::new() } else { exchange(&mut rig, screen, Vec::new()) };
+        replay.extend(converse(&mut rig, screen, [acks(&under_way), acks(&replay)].concat()));
+        assert_eq!(Vec::from_iter(payloads(&replay).into_iter().map(<[u8]>::len)), [1, 2, 3]);
+    }
+}
+
+#[test]
 fn a_retained_message_that_has_just_been_acked_comes_again_for_a_new_subscribe() {
     let (mut rig, screen, sent) =
         screen_with_an_order("orders", v5::Publish { retain: true, ..message(1, "orders", 1) });
