@@ -116,6 +116,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A fast machine trusted itself](a-fast-machine-trusted-itself.md)
 - [A feed changed its sources' latest schemas](a-feed-changed-its-sources-schemas.md)
 - [A feed lost a chunked message that its source had acknowledged](a-feed-gave-up-chunks-first.md)
+- [A feed or a chunked message bars Kafka's deletion of records](a-feed-or-chunks-bar-a-deletion-of-records.md)
 - [A feed stalls after the accepted loss of a head](a-feed-stalls-after-an-accepted-loss.md)
 - [A feed that could not be made locked producers out](a-failed-feed-locked-producers-out.md)
 - [A feed's latest lay before an acknowledged message](a-feeds-latest-lay-before-a-receipt.md)
@@ -311,6 +312,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A restore, or the rebuild after it, gave a revoked right back](going-back-gave-a-right-back.md)
 - [A restored cluster adopted a mistyped bucket](a-restore-adopted-the-wrong-bucket.md)
 - [A restored deletion took a newer topic](a-backup-finished-a-deletion.md)
+- [A restored site is taken for a copy of itself](a-restored-site-is-taken-for-a-copy.md)
 - [A retained message overtook the offline queue](a-retained-message-overtook-the-queue.md)
 - [A returning reader was told that a message was available, although it had read them all](a-returning-reader-seemed-to-have-a-message.md)
 - [A rewind that one partition refused had moved the others](a-refused-rewind-moved-other-partitions.md)
@@ -437,6 +439,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [After a restore, a node dropped the copy that repair had given it](forgotten-repair-dropped-the-copy.md)
 - [After a restore, a plain topic was made anew with partitions](a-plain-topic-was-made-anew.md)
 - [After a restore, packet IDs hid new messages at QoS 2](a-restore-brought-packet-ids-back.md)
+- [After a rolling restart, Go's producers circle among the gateways](go-circles-among-gateways.md)
 - [After a routine restart, one rack alone confirmed messages](one-rack-confirmed-alone.md)
 - [After a seek by time, Go's acks in transactions conflicted with nothing](acks-conflicted-after-a-seek-by-time.md)
 - [After a seek by time, Go's acks in transactions were refused](a-search-taught-no-sizes.md)
@@ -592,6 +595,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Kafka's readers kept records that they should have let go](kafkas-readers-kept-what-they-should-not.md)
 - [Kafka's settings and a topic's retention disagreed](kafkas-settings-and-the-retention-disagreed.md)
 - [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
+- [KafkaJS loses records when a partition moves](kafkajs-loses-records-when-a-partition-moves.md)
 - [Key ranges and other options were accepted and ignored](key-ranges-ignored.md)
 - [Leads that nobody has traced](untraced-leads.md)
 - [librdkafka never asked for its offsets again](librdkafka-never-asked-for-its-offsets-again.md)

@@ -508,8 +508,7 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | wide.CASES | by_name(
-    abandoned.abandoned_shards_stay_in_the_bucket,
+CASES = abandoned.CASES | beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | wide.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

@@ -12,6 +12,7 @@ import signal
 import sys
 import time
 
+import circles
 import stalls
 import wire
 from harness import CONTROL, PROCESSES, by_name, http, require, wait_until
@@ -270,6 +271,7 @@ def relay_names_its_clients(folder):
 
 
 CASES = by_name(
+    circles.go_circles_among_gateways,
     *stalls.ALL,
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
     standby_gateway, idle_crowd, devices_and_http, kafkas_clients, behind_a_firewall, relay_names_its_clients,

@@ -10,9 +10,11 @@ import crossings
 import ecosystem
 import history
 import holds
+import kafkajs
 import keys
 import moves
 import pulsar
+import refused_deletions
 from harness import CONTROL, by_name, require, wait_until
 from librdkafka import KafkaError, KafkaException, Producer, TopicPartition
 from members import stock_client
@@ -202,6 +204,8 @@ def refusals_are_clear(folder):
 
 
 CASES = by_name(
+    *refused_deletions.ALL,
+    *kafkajs.ALL,
     *history.ALL,
     *keys.ALL,
     *map(through_kills, CLIENTS),
