@@ -2,7 +2,7 @@
 
 **Open.** A model tester found it on real processes. The cause comes from reading the code, and no fix has been tried.
 
-**How it shows.** Go 0.21 has three doors in its URL, and a topic is unloaded. If each door is reached from another address, as through a balancer in each zone, Exclusive consumers and readers are told `ConsumerBusy` and close. One connection that breaks under the second subscribe does the same.
+**How it shows.** Go 0.21 has three doors in its URL, and a topic is unloaded. If each door is reached from another address, as through a balancer in each zone, Exclusive consumers and readers are told `ConsumerBusy` and close. One connection that breaks under the second subscribe does the same. That fits [a reader that was once in its own way](../promise-check-runs.md#a-reader-that-was-in-its-own-way).
 
 Behind three gateways, such a break leaves a Shared consumer with two attachments. Nacks, permits and the close go only to the newer one. So 64 messages in 19 of 120 topics were not redelivered in a healthy cluster, and after a close the twin took every second message, up to its 1,000 permits.
 
