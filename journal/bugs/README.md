@@ -24,6 +24,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A broker that died just after opening a generation was noticed late](new-seats-unwatched.md)
 - [A broker that had just started refused its first client](first-client-was-refused.md)
 - [A broker that had not heard of a shard's first claim said that its topics were empty](a-shard-seemed-unused.md)
+- [A broker that has lost etcd tells an old schema as the latest](a-cut-off-broker-tells-an-old-latest-schema.md)
 - [A broker that no client reached kept its shards, if it was looked up seldom](seldom-lookups-never-added-up.md)
 - [A broker that restarted while the provider was away let nobody in](a-restart-forgot-the-providers-keys.md)
 - [A broker that started during a roll call denied granted rights](an-early-broker-denied-granted-rights.md)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import fastavro
+import latest
 import pulsar
 import remade
 from fastavro.read import SchemaResolutionError
@@ -223,6 +224,7 @@ def enforced_policies(folder: Path) -> Verdict:
 
 SECONDS = 280
 CASES = by_name(
+    latest.cut_off_broker_tells_an_old_latest,
     remade.remade_namespace_misreads_a_resend,
     generated_pairs,
     union_of_events,
