@@ -153,6 +153,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A Kafka commit took a deleted topic's ordinal](a-commit-took-a-deleted-topics-ordinal.md)
 - [A Kafka group did not hold all its partitions](a-kafka-group-did-not-hold-all-its-partitions.md)
 - [A Kafka group got expired records](a-kafka-group-got-expired-records.md)
+- [A Kafka group skipped the records that it held](a-kafka-group-skipped-the-records-that-it-held.md)
 - [A Kafka group's holds did not follow its records](a-kafka-groups-holds-did-not-follow-its-records.md)
 - [A Kafka group's members grew without a limit](a-kafka-groups-members-grew-without-a-limit.md)
 - [A Kafka group's successor knew members that had gone](a-kafka-groups-successor-knew-members-that-had-gone.md)
@@ -178,6 +179,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A limit that was set on a backlog miscounted what it dropped](a-new-limit-miscounted-its-drops.md)
 - [A limit was lifted at a site that had been handed over](a-limit-was-lifted-after-a-hand-over.md)
 - [A listing took 2 GB before it was found too long](listing-spelled-out-every-partition.md)
+- [A live Kafka group was shown without consumers](a-live-kafka-group-was-shown-without-consumers.md)
 - [A live message came marked as retained under MQTT 3.1.1](a-live-message-was-marked-retained.md)
 - [A log that could not be written ended or stalled every node](unwritable-log-ended-every-node.md)
 - [A long history's contents outgrew a frame](contents-outgrow-a-frame.md)

@@ -45,6 +45,8 @@ pub struct Session {
     pub admin_answers: BTreeMap<u64, (u16, String)>,
     /// Whether deliveries wait because its readers hold too much.
     pub is_congested: bool,
+    /// The key of the group in which it has last been given an assignment.
+    pub member_of: Option<SmolStr>,
 }
 
 impl Session {
@@ -63,6 +65,7 @@ impl Session {
             confirmations: BTreeMap::new(),
             admin_answers: BTreeMap::new(),
             is_congested: false,
+            member_of: None,
         }
     }
 

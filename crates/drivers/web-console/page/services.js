@@ -8,7 +8,13 @@ const WARN_MILLIS = 30_000;
 const BAD_MILLIS = 300_000;
 
 const named = (name) => h("span.name.short", { title: name }, name);
-const attached = (consumers) => (consumers ? count(consumers) : h("span.tag.warn", "none"));
+const NONE = () => h("span.tag.warn", "none");
+
+/** A subscription that follows one of Kafka's groups never has consumers, however many members that group has. */
+export function attached(name, consumers, none = () => count(0)) {
+  if (consumers) return count(consumers);
+  return name.startsWith("kafka:") ? h("span.faint", { title: "kafka-consumer-groups --describe shows its members" }, "a Kafka group") : none();
+}
 
 export function waited(millis) {
   const tone = millis >= BAD_MILLIS ? "bad" : millis >= WARN_MILLIS && "warn";
@@ -24,7 +30,7 @@ export function services({ count: all, worst }) {
     bytes(lag.backlog.bytes),
     rate(lag.delivered.messages),
     `${count(lag.behind)} of ${count(lag.subscriptions)}`,
-    attached(lag.consumers),
+    attached(name, lag.consumers, NONE),
     lag.millis >= 1000 ? topicLink(lag.worst) : "",
   ]);
   const headings = ["Subscription", "Namespace", ">Behind by", ">Messages", ">Size", ">Out/s", ">Topics with a backlog", ">Consumers", "Longest wait in"];
@@ -33,7 +39,7 @@ export function services({ count: all, worst }) {
 }
 
 export function behind({ behind }) {
-  const rows = behind.map(({ topic, subscription, consumers, backlog, millis }) => [topicLink(topic), named(subscription), attached(consumers), count(backlog), waited(millis)]);
+  const rows = behind.map(({ topic, subscription, consumers, backlog, millis }) => [topicLink(topic), named(subscription), attached(subscription, consumers, NONE), count(backlog), waited(millis)]);
   const headings = ["Topic", "Subscription", ">Consumers", ">Messages", ">Behind by"];
   return panel("behind", "Largest backlogs of one topic", "", table(headings, rows, "No subscription has a backlog."));
 }

@@ -4,7 +4,7 @@ import { fact, h, panel, table, topicLink } from "./dom.js";
 import { byteRate, bytes, count, counted, rate, time } from "./format.js";
 import { messageLink } from "./message.js";
 import { toneOf } from "./overview.js";
-import { waited } from "./services.js";
+import { attached, waited } from "./services.js";
 import { consumers, place as placeOf, whole } from "./whole.js";
 
 export function topic(found, survey) {
@@ -58,7 +58,7 @@ function subscriptions({ topic, subscriptions }, now) {
   const rows = subscriptions.map(({ name, kind, consumers, ackedThrough, delayed, backlog, bytes: size, waitingSince, dropped }) => [
     h("span.name", { title: name }, name),
     kind ?? "–",
-    count(consumers),
+    attached(name, consumers),
     ackedThrough ? h("code", ackedThrough) : "–",
     count(delayed),
     backlog ? h("a", { href: messageLink(topic, { subscription: name }), title: "Show the oldest" }, count(backlog)) : 0,

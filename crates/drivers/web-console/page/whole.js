@@ -2,7 +2,7 @@
 
 import { fact, h, panel, table, topicLink } from "./dom.js";
 import { bytes, count, counted, duration, rate, time } from "./format.js";
-import { waited } from "./services.js";
+import { attached, waited } from "./services.js";
 
 /** Clients send their acks in groups, and work takes a while. */
 const SILENT_WARN_SECONDS = 10;
@@ -21,7 +21,7 @@ export function whole({ topic, partitions, summary }, now) {
     waited(now - (waitingSince ?? now)),
     bytes(size),
     count(delayed),
-    count(consumers),
+    attached(name, consumers),
     kind ?? "–",
   ]);
   const worst = worstPartitions.map(({ topic, subscription, backlog, waitingSince }) => [topicLink(topic), named(subscription), count(backlog), waited(now - waitingSince)]);

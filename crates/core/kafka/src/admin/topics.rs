@@ -71,7 +71,12 @@ pub fn grow(head: Head, request: CreatePartitionsRequest, login: &Login, cx: &mu
                 match had {
                     0 => refuse(format!("{topic} was created without partitions, and cannot be given any")),
                     _ if i128::from(count) <= had.into() => {
-                        refuse(format!("{topic} has {had} partitions already"))
+                        // A growth that has failed after listing its partitions is finished by its repeat.
+                        let rest = match i128::from(count) == had.into() && !only_validates {
+                            true => Script::ask("POST", &topic, "/partitions", count.into()).ignore(),
+                            false => Script::Done(Ok(())),
+                        };
+                        rest.then(move |()| refuse(format!("{topic} has {had} partitions already")))
                     }
                     _ if only_validates => Script::Done(Ok(())),
                     _ => Script::ask("POST", &topic, "/partitions", count.into()).ignore(),

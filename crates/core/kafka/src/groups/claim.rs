@@ -51,7 +51,9 @@ impl Claim {
         match self.wait {
             Wait::Hold(number) => match at.homes.follows.answer(at.session.client, number) {
                 None => return Poll::Pending,
-                Some(Followed::Done(ordinal)) => self.commit.ordinal = Some(ordinal),
+                Some(Followed::Done(ordinal) | Followed::WasEmpty(ordinal, _)) => {
+                    self.commit.ordinal = Some(ordinal)
+                }
                 Some(Followed::Refused | Followed::Saved) => {
                     let what =
                         "a topic that has no room for its subscription, or on which another uses the name";

@@ -191,6 +191,7 @@ impl Errand for Sync {
         if !probe::planted(Bug::SyncBeforeSaved) {
             ready!(at.confirm())?;
         }
+        at.session.member_of = Some(at.key.clone());
         Poll::Ready(Ok(assignment.clone()))
     }
 }

@@ -74,8 +74,16 @@ impl Errand for FetchOffsets {
         });
         questions.retain(|(partition, follow, number)| {
             let Some(answer) = at.homes.follows.answer(at.session.client, *number) else { return true };
-            if answer == Followed::Gone {
-                commits.remove(partition);
+            match (answer, commits.get_mut(partition)) {
+                (Followed::Gone, _) => drop(commits.remove(partition)),
+                // The group stood there whether it begins at the earliest or at the latest. Told nothing, most members would
+                // skip what has come since.
+                (Followed::WasEmpty(_, index), Some(commit))
+                    if commit.is_stand_in() && at.session.member_of.as_ref() == Some(at.key) =>
+                {
+                    commit.index = index
+                }
+                _ => {}
             }
             at.homes.on_followed(at.key, partition.clone(), follow, answer, at.cx);
             false

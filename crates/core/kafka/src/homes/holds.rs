@@ -101,7 +101,9 @@ impl Homes {
             group.releases().get(&partition).is_some_and(|release| release.serial < follow.serial);
         let record = match (commit, answer) {
             _ if is_released => GroupRecord::Uncommitted(partition),
-            (Some(commit), Followed::Done(ordinal)) if commit.ordinal != Some(ordinal) => {
+            (Some(commit), Followed::Done(ordinal) | Followed::WasEmpty(ordinal, _))
+                if commit.ordinal != Some(ordinal) =>
+            {
                 GroupRecord::Committed(partition, Commit { ordinal: Some(ordinal), ..commit.clone() })
             }
             // In a new topic of that name, the offset would name another record.

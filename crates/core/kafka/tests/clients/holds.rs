@@ -277,3 +277,31 @@ fn only_a_hold_with_an_offset_stops_producers_at_a_backlog_limit() {
     let mut caller = take_over(&mut rig);
     assert_eq!([0, 1].map(|index| produce(&mut rig, &mut caller, index)), [Code::PolicyViolation.code(), 0]);
 }
+
+/// The offsets that a new member is told. The group has committed only in partition 0, when partition 1 had history and
+/// partition 2 was empty. Partition 3 was added afterwards.
+fn told_to_a_member(rig: &mut Rig, caller: &mut Caller) -> Vec<(i32, i64)> {
+    commit(rig, caller, 0, 4);
+    grow(rig, caller);
+    commit(rig, caller, 0, 5);
+    fill(rig, caller, 2);
+    let mut member = take_over(rig);
+    let joined = member.ask(rig, &kafka::join(GROUP, ""));
+    member.ask(rig, &kafka::sync(GROUP, (&joined.member_id, joined.generation_id)));
+    let told = member.ask(rig, &kafka::offsets(GROUP)).topics.remove(0).partitions;
+    told.iter().map(|it| (it.partition_index, it.committed_offset)).collect()
+}
+
+#[test]
+fn a_member_goes_on_where_a_partition_without_an_offset_was_empty() {
+    let (mut rig, mut caller) = partitioned();
+    assert_eq!(told_to_a_member(&mut rig, &mut caller), [(0, 5), (2, 0), (3, 0)]);
+    assert_eq!(offsets(&mut rig), [(0, 5)], "nobody else is told what was not committed");
+}
+
+#[test]
+#[should_panic(expected = "it would skip to the end")]
+fn known_issue_a_member_is_told_no_place_in_a_quiet_partition_with_history() {
+    let (mut rig, mut caller) = partitioned();
+    assert!(told_to_a_member(&mut rig, &mut caller).iter().any(|it| it.0 == 1), "it would skip to the end");
+}

@@ -16,6 +16,7 @@ pub const SUBSCRIPTION_PREFIX: &str = "kafka:";
 const OFFSET: &str = "kafka-offset";
 const SERIAL: &str = "kafka-commit";
 const AWAITED: &str = "kafka-commit-awaited";
+const EMPTY_AT: &str = "kafka-empty-at";
 const NO_OFFSET: &str = "none";
 
 /// The generation in which a home was taken over, and a count. It rises through takeovers and losses.
@@ -59,6 +60,8 @@ pub enum Hold {
 pub struct Standing {
     /// The index from which it holds. Without one it holds everything.
     pub held: Option<u64>,
+    /// If it holds everything, an index at which it has seen the partition empty.
+    pub empty_at: Option<u64>,
     /// The highest that it has heard of.
     pub serial: Serial,
     /// Whether that is the serial of a commit which may yet fail, so that an earlier commit may still be saved.
@@ -75,7 +78,8 @@ impl Standing {
             index => Some(index.parse().ok()?),
         };
         let serial = Serial(GenerationId(generation.parse().ok()?), count.parse().ok()?);
-        Some(Self { held, serial, is_awaited: properties.contains_key(AWAITED) })
+        let empty_at = properties.get(EMPTY_AT).and_then(|index| index.parse().ok());
+        Some(Self { held, empty_at, serial, is_awaited: properties.contains_key(AWAITED) })
     }
 
     /// The properties that keep it.
@@ -83,13 +87,18 @@ impl Standing {
         let Serial(generation, count) = self.serial;
         let held = self.held.map_or(NO_OFFSET.into(), |index| index.to_string());
         let always = [(OFFSET.into(), held), (SERIAL.into(), format!("{}:{count}", generation.0))];
-        always.into_iter().chain(self.is_awaited.then(|| (AWAITED.into(), "true".into()))).collect()
+        let empty_at = self.empty_at.map(|index| (EMPTY_AT.into(), index.to_string()));
+        always
+            .into_iter()
+            .chain(empty_at)
+            .chain(self.is_awaited.then(|| (AWAITED.into(), "true".into())))
+            .collect()
     }
 
     /// The properties of a subscription's copy on an added partition, where another partition's offset means nothing.
     pub fn bequeath(name: &str, properties: BTreeMap<String, String>) -> BTreeMap<String, String> {
         let own = Self::of(name, || properties.clone().into_iter().collect());
-        own.map_or(properties, |own| Self { held: None, ..own }.properties())
+        own.map_or(properties, |own| Self { held: None, empty_at: Some(0), ..own }.properties())
     }
 }
 
@@ -106,4 +115,6 @@ pub enum Followed {
     Refused,
     /// It is no owner's answer. The home's own shard tells its lane that some commits are durable.
     Saved,
+    /// As `Done`, with the index at which the partition was empty while it was held whole.
+    WasEmpty(u64, u64),
 }

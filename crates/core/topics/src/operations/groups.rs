@@ -117,7 +117,7 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
         key.into_iter().for_each(|key| create::remove_subscription(shard, key, cx));
     }
     let Some(next) = standing_after(&follow, last).filter(|&next| last != Some(next)) else {
-        return answer(shard, &follow, Followed::Done(ordinal));
+        return answer(shard, &follow, done(ordinal, last));
     };
     let index = next.held.unwrap_or(0);
     let (topic, start) = (&shard.table[ledger], shard.table[ledger].entries.chain.start());
@@ -154,14 +154,20 @@ fn standing_after(follow: &Follow, last: Option<Standing>) -> Option<Standing> {
         Hold::Exactly(index) => (Some(index), false),
         Hold::Whole => (None, false),
     };
-    Some(Standing { held, serial: last.map_or(follow.serial, |it| it.serial.max(follow.serial)), is_awaited })
+    let empty_at = last.and_then(|last| last.empty_at).filter(|_| held.is_none());
+    Some(Standing {
+        held,
+        empty_at,
+        serial: last.map_or(follow.serial, |it| it.serial.max(follow.serial)),
+        is_awaited,
+    })
 }
 
 /// Moves the subscription to the entry from which it is to hold `next`, now that it has been found at `offset`.
 pub fn on_found(
     shard: &mut Shard,
     key: SubscriptionKey,
-    (follow, next): (&Follow, Standing),
+    (follow, mut next): (&Follow, Standing),
     offset: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
@@ -176,8 +182,16 @@ pub fn on_found(
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
     }
     shard.writer.touch(key.ledger, cx.now);
+    let entries = &shard.table[key.ledger].entries;
+    if next.held.is_none() && entries.chain.start() == entries.chain.stored_end() {
+        next.empty_at = entries.indices.as_ref().map(|indices| indices.end());
+    }
     create::set_properties(shard, key, Properties::of(&next.properties()).expect("a few numbers fit"), cx);
-    answer(shard, follow, Followed::Done(shard.table[key.ledger].ordinal));
+    answer(shard, follow, done(shard.table[key.ledger].ordinal, Some(next)));
+}
+
+fn done(ordinal: u64, standing: Option<Standing>) -> Followed {
+    standing.and_then(|it| it.empty_at).map_or(Followed::Done(ordinal), |at| Followed::WasEmpty(ordinal, at))
 }
 
 fn answer(shard: &mut Shard, follow: &Follow, followed: Followed) {

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Write};
 
+use ::topics::groups::SUBSCRIPTION_PREFIX;
 use anyhow::Result;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
@@ -75,7 +76,11 @@ pub fn subscriptions(subscriptions: &Value) -> String {
         [
             text(&name.as_str().into()),
             kind,
-            items(&stats["consumers"]).count().to_string(),
+            match items(&stats["consumers"]).count() {
+                // Its members may be reading, and are never attached to it.
+                0 if name.starts_with(SUBSCRIPTION_PREFIX) => "a Kafka group".into(),
+                count => count.to_string(),
+            },
             backlog,
             unacked,
             delayed,
@@ -85,4 +90,16 @@ pub fn subscriptions(subscriptions: &Value) -> String {
         ["SUBSCRIPTION", "TYPE", "CONSUMERS", "BACKLOG", "UNACKED", "DELAYED"],
         entries(subscriptions).map(row),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_kafka_group_is_not_shown_as_a_subscription_without_consumers() {
+        let shown = super::subscriptions(&serde_json::json!({ "billing": {}, "kafka:billing": {} }));
+        assert_eq!(
+            Vec::from_iter(shown.lines().map(|line| line.contains("a Kafka group"))),
+            [false, false, true]
+        );
+    }
 }

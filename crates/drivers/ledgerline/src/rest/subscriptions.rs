@@ -29,7 +29,7 @@ pub enum Verb {
     Delete {
         #[command(flatten)]
         subscription: Subscription,
-        /// Even if consumers are attached. Those that stay connected will create it again.
+        /// Even if consumers are attached, or it follows one of Kafka's groups. Consumers that stay connected will create it again.
         #[arg(long)]
         force: bool,
     },
@@ -94,6 +94,14 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             ("Created", subscription)
         }
         Verb::Delete { subscription, force } => {
+            if let Some(group) =
+                subscription.name.strip_prefix(::topics::groups::SUBSCRIPTION_PREFIX).filter(|_| !force)
+            {
+                anyhow::bail!(
+                    "this subscription keeps the unread records of Kafka's group {group}, which may be running; delete the \
+                     group with `kafka-consumer-groups --delete`, or add --force"
+                );
+            }
             api.delete(&subscription.path(&format!("?force={force}")))?;
             ("Deleted", subscription)
         }
