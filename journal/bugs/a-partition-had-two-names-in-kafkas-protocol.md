@@ -12,6 +12,8 @@
 
 **Fix.** `names::whole_topic`, which every call uses, refuses a name that a partition can have. Such a name is never listed either.
 
+The admin API can still empty one partition, which repeated its offsets in the same way. Such a partition is now made anew in the same step, and counts on from where it had stopped.
+
 **What it costs.** A plain topic that is merely named like a partition cannot be used by Kafka's clients. No such topic can be created any more.
 
-**Test.** `a_partition_has_no_second_name`.
+**Tests.** `a_partition_has_no_second_name` and `a_partition_that_is_emptied_goes_on_above_its_old_offsets`.

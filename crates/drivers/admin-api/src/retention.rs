@@ -215,7 +215,7 @@ async fn unset_ttl(api: Api, names: Names) -> Done {
 
 /// What Kafka's IncrementalAlterConfigs asks for.
 async fn set_kafka_settings(api: Api, names: Names, Body(changes): Body<Changes>) -> Done {
-    check_whole(&names)?;
+    check_kafka_settings(&api, &names).await?;
     changes.check().map_err(Failure::refused)?;
     topics::update_kafka_settings(&api.store, &names.topic.path(), &changes).await?;
     await_change(&api, &names).await
@@ -238,7 +238,13 @@ pub async fn update(api: Api, names: Names, change: impl Fn(&mut Retention)) -> 
     await_change(&api, &names).await
 }
 
-pub fn check_whole(names: &Names) -> Result<(), Failure> {
+/// Release 0.1.0 would take a limit that is [waived](Retention::WAIVED) for a number.
+pub async fn check_kafka_settings(api: &Api, names: &Names) -> Result<(), Failure> {
+    check_whole(names)?;
+    metadata::in_force::level(&api.store).await?.require(ledger::Level::TWO).map_err(Failure::refused)
+}
+
+fn check_whole(names: &Names) -> Result<(), Failure> {
     if names.topic.partition_index().is_some() || !names.topic.is_persistent() {
         return Err(Failure::refused("only a whole, persistent topic can have limits of its own"));
     }

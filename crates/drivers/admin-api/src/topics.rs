@@ -136,7 +136,7 @@ async fn create_partitioned(api: Api, names: Names, Body(body): Body<Value>) -> 
     if own == Retention::default() {
         return create_with(&api, &names.topic, partitions, properties, own).await;
     }
-    crate::retention::check_whole(&names)?;
+    crate::retention::check_kafka_settings(&api, &names).await?;
     create_with(&api, &names.topic, partitions, properties, own).await?;
     crate::retention::await_change(&api, &names).await
 }

@@ -12,7 +12,7 @@ use metadata_core::catalogue::topics as catalogue;
 use pulsar::Input;
 use records::{BacklogPolicy, DEFAULT_NAMESPACE, Retention, TopicName};
 use topics::MessageId;
-use topics::admin::{Outcome, Request, RequestId, SubscriptionReport, Verb};
+use topics::admin::{Condition, Outcome, Request, RequestId, SubscriptionReport, Verb};
 use topics::groups::{Follow, Hold, Standing};
 
 use super::*;
@@ -137,7 +137,13 @@ fn a_first_commit_fails_unless_the_whole_topic_is_held_and_leaves_no_hold_behind
 fn a_topic_that_was_made_anew_is_held_whole_again() {
     let (mut rig, mut caller) = partitioned();
     (0..2).for_each(|index| commit(&mut rig, &mut caller, index, 8));
-    (0..3).for_each(|index| operate(&mut rig, index, Verb::Delete));
+    let deletion = records::intents::IntentId(1);
+    for verb in [
+        Verb::Hold { deletion, force: true, subscription: None },
+        Verb::If(Condition::HeldFor(deletion), Verb::Delete.into()),
+    ] {
+        (0..3).for_each(|index| operate(&mut rig, index, verb.clone()));
+    }
     rig.tick(None);
     let mut caller = Caller::new(&mut rig);
     (0..3).for_each(|index| fill(&mut rig, &mut caller, index));
@@ -304,4 +310,19 @@ fn a_member_goes_on_where_a_partition_without_an_offset_was_empty() {
 fn known_issue_a_member_is_told_no_place_in_a_quiet_partition_with_history() {
     let (mut rig, mut caller) = partitioned();
     assert!(told_to_a_member(&mut rig, &mut caller).iter().any(|it| it.0 == 1), "it would skip to the end");
+}
+
+#[test]
+fn a_partition_that_is_emptied_goes_on_above_its_old_offsets() {
+    for is_crash in [false, true] {
+        let (mut rig, _) = partitioned();
+        operate(&mut rig, 0, Verb::Delete);
+        rig.flush();
+        sync(&mut rig, 1);
+        let mut caller = if is_crash { take_over(&mut rig) } else { Caller::new(&mut rig) };
+        let request = kafka::produce(HAULS, kafka::batch(-1, 0, [Bytes::from("new")]));
+        assert_eq!(receipt(caller.ask(&mut rig, &request)), (0, 10));
+        let records = fetched(&mut rig, &mut caller, &kafka::fetch(HAULS, 0, 1 << 20));
+        assert_eq!(records, Ok(vec![(10, "new".into())]));
+    }
 }

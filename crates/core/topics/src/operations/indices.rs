@@ -49,6 +49,15 @@ pub fn count(
     Ok(())
 }
 
+/// Has a topic that has just been made count from `end`, where one that it stands for has stopped.
+pub fn go_on_from(shard: &mut Shard, ledger: LedgerId, end: u64, now: Now) {
+    let leaps = shard.table.leaps.expect("the earlier topic has counted");
+    let entries = &mut shard.table[ledger].entries;
+    let next = entries.chain.stored_end();
+    entries.indices = Some(Indices::begin(next, next, &leaps, |_| end));
+    shard.writer.touch(ledger, now);
+}
+
 /// Has the topics that have just been loaded leap, if their shard may have lost anything since they were saved.
 pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     let (era, table) = (cx.log.era(), &mut shard.table);

@@ -413,7 +413,8 @@ fn limit_unacked(
     shard.writer.record(ledger, &Record::UnackedMax(limit), cx.now);
 }
 
-/// Deletes a topic. A first partition that is only emptied is made anew in the same step, if a growth needs what it remembers.
+/// Deletes a topic. A partition that is only emptied is made anew in the same step, if it has given out indices, which must
+/// not name other messages of its topic, or if a growth needs what it remembers.
 fn empty(
     shard: &mut Shard,
     name: &TopicName,
@@ -422,13 +423,20 @@ fn empty(
 ) -> Result<(), Refusal> {
     let topic = &mut shard.table[ledger];
     let (unsubscribed, held_for) = (std::mem::take(&mut topic.unsubscribed), topic.held_for);
+    let end = topic.entries.indices.as_ref().map(|indices| indices.end());
+    let end = end.filter(|&end| end > 0 && held_for.is_none() && name.whole().is_some());
     delete(shard, ledger, cx);
-    if unsubscribed.is_empty() {
+    if unsubscribed.is_empty() && end.is_none() {
         return Ok(());
     }
     let heir = create::topic_for(shard, name, cx)?;
-    shard.writer.record(heir, &Record::FormerSubscriptions(unsubscribed.clone()), cx.now);
-    shard.table[heir].unsubscribed = unsubscribed;
+    if let Some(end) = end {
+        super::indices::go_on_from(shard, heir, end, cx.now);
+    }
+    if !unsubscribed.is_empty() {
+        shard.writer.record(heir, &Record::FormerSubscriptions(unsubscribed.clone()), cx.now);
+        shard.table[heir].unsubscribed = unsubscribed;
+    }
     if let Some(deletion) = held_for {
         conditions::hold(shard, heir, deletion, cx.now);
     }
