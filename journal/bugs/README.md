@@ -146,6 +146,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A hand-over reported success before the bucket had its marker](a-hand-over-ended-before-its-marker.md)
 - [A healthy etcd member set its data aside](a-failed-start-was-taken-for-a-bad-disk.md)
 - [A held message lost its place or its time](a-held-message-lost-its-place.md)
+- [A hold outlived its Kafka group](a-hold-outlived-its-kafka-group.md)
 - [A hung consumer's nack stopped all keys](a-hung-consumers-nack-stopped-all-keys.md)
 - [A hung disk beside a full one stopped every reader](a-hung-disk-beside-a-full-one.md)
 - [A Java consumer went deaf after a failover](java-hid-its-epoch.md)

@@ -135,6 +135,6 @@ impl Claim {
 }
 
 fn ask(commit: &Commit, at: &mut AtHome) -> Wait {
-    let follow = letter(at.key, commit, Hold::AtLeast, at.cx);
+    let follow = letter(at.key, commit, Hold::at_least, at.cx);
     Wait::Hold(at.homes.follows.ask(at.session.client, follow, at.cx))
 }

@@ -67,7 +67,7 @@ impl Errand for FetchOffsets {
         let commits = self.commits.as_mut().expect("they have been read");
         let questions = self.questions.get_or_insert_with(|| {
             let ask = |(partition, commit): (&GroupPartition, &Commit)| {
-                let follow = letter(at.key, commit, Hold::Exactly, at.cx);
+                let follow = letter(at.key, commit, Hold::exactly, at.cx);
                 (partition.clone(), follow.clone(), at.homes.follows.ask(at.session.client, follow, at.cx))
             };
             commits.iter().map(ask).collect()

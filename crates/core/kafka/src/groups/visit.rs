@@ -17,7 +17,7 @@ use topics::{Address, GroupStore, StoredGroup};
 use crate::call::{Call, Reply};
 use crate::context::Cx;
 use crate::frame::Head;
-use crate::homes::{Group, Homes, home_of};
+use crate::homes::{Group, Homes, NOBODY_YET, home_of};
 use crate::mailbox::HOME;
 use crate::session::Session;
 
@@ -26,8 +26,6 @@ const HOME_WAIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_
 /// For how long it waits for storage, or for the owners of topics. Clients wait half a minute.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 const NAME_BYTES_MAX: usize = 512;
-/// The owner of a group that an admin has prepared for an application. No token has such a subject.
-const NOBODY_YET: &str = "\0";
 
 /// A call about one group.
 pub trait Errand: Send {

@@ -7,16 +7,17 @@ use records::TopicName;
 use records::partitions::partition_of;
 use smol_str::SmolStr;
 use topics::StoredGroup;
-use topics::groups::{Follow, Followed, Hold, Serial};
-use topics::stored::{Commit, GroupPartition, GroupRecord};
+use topics::groups::{Follow, Followed, Hold, Reminder, Serial};
+use topics::stored::{Commit, GroupPartition, GroupRecord, Release, SavedGroup};
 use topics::transactions::Letter;
 
-use super::{Homes, home_of, split};
+use super::{Homes, NOBODY_YET, home_of, split};
 use crate::context::Cx;
+use crate::names::name_of;
 
 /// The letter about a commit, which `hold` makes of its offset. If the commit has an ordinal, the owner checks that.
-pub fn letter(key: &str, commit: &Commit, hold: fn(u64) -> Hold, cx: &Cx) -> Follow {
-    let hold = commit.held_from().map_or(Hold::Whole, hold);
+pub fn letter(key: &str, commit: &Commit, hold: fn(Option<u64>) -> Hold, cx: &Cx) -> Follow {
+    let hold = hold(commit.held_from());
     Follow { ordinal: commit.ordinal, ..letter_to(&commit.topic, key, (hold, commit.serial), cx) }
 }
 
@@ -71,7 +72,7 @@ impl Homes {
             return None;
         }
         match group.commits().get(partition).cloned() {
-            Some(commit) => Some(letter(key, &Commit { serial, ..commit }, Hold::Exactly, cx)),
+            Some(commit) => Some(letter(key, &Commit { serial, ..commit }, Hold::exactly, cx)),
             None => {
                 let topic = group.releases().get(partition)?.topic.clone();
                 // A commit that has failed must not end the hold that an added partition was born with.
@@ -80,6 +81,38 @@ impl Homes {
                 Some(letter_to(&topic, key, (hold, serial), cx))
             }
         }
+    }
+
+    /// Has a hold derived that its owner is in doubt about. If it has no record, it gets one by which it ends.
+    pub fn on_reminder(&mut self, Reminder { key, topic }: Reminder, cx: &mut Cx) {
+        let (home, whole) = (home_of(&key), topic.whole());
+        // The owner asks again.
+        let std::task::Poll::Ready(Ok(tenure)) = self.enter(&home, cx) else { return };
+        let Some(name) = name_of(whole.as_ref().unwrap_or(&topic)) else { return };
+        let index = whole.and(topic.partition_index()).unwrap_or(0).cast_signed();
+        let (own, second) =
+            (GroupPartition(name.into(), index), GroupPartition(topic.local_name().into(), 0));
+        let serial = Serial(tenure, self.next_count());
+        let mut store = cx.lane.group_store(&home).expect("it has been entered");
+        let has_record = |partition: &&GroupPartition| {
+            let group = store.groups().get(&key);
+            group.is_some_and(|it| {
+                it.commits().contains_key(partition) || it.releases().contains_key(partition)
+            })
+        };
+        let recorded = [&own, &second].into_iter().find(has_record).cloned();
+        if recorded.is_none() {
+            if !store.groups().contains_key(&key) {
+                let subject = self
+                    .groups
+                    .get(&key)
+                    .map_or(NOBODY_YET.into(), |it| it.membership.group().subject.clone());
+                store.change(&key, GroupRecord::Settled(SavedGroup { subject, ..SavedGroup::default() }));
+            }
+            store.change(&key, GroupRecord::Releasing(own.clone(), Release { topic, serial }));
+            self.group_for(&key, NOBODY_YET, cx);
+        }
+        self.follows.mark((key, recorded.unwrap_or(own)));
     }
 
     /// Takes what an owner has said of a record, unless there has been another since.

@@ -14,6 +14,7 @@ use ledger::{GenerationId, Time};
 use records::{HOMES, TopicName};
 use smol_str::SmolStr;
 use topics::StoredGroup;
+pub use topics::groups::home_of;
 use topics::stored::{GroupRecord, SavedGroup, SavedMember};
 
 use self::follows::Follows;
@@ -22,6 +23,8 @@ use crate::context::{Cx, Order};
 
 /// What a group, a member or an offset takes beside its names and its bytes. It is kept twice, and is in snapshots.
 const PART_BYTES: usize = 1024;
+/// The owner of a group that no application has used yet. No token has such a subject.
+pub const NOBODY_YET: &str = "\0";
 
 /// A group by its key, which is its namespace, a slash and its name.
 pub struct Group {
@@ -46,11 +49,6 @@ pub struct Homes {
     commits: u64,
     /// When groups last left this lane with their home.
     pub lost_at: Option<Time>,
-}
-
-/// The topic that stands for the home of the group with this key.
-pub fn home_of(key: &str) -> TopicName {
-    TopicName::of_home(message::key_hash(key.as_bytes()) % HOMES)
 }
 
 /// The namespace and the name in a key. A name may have slashes, and a namespace has just one.
@@ -147,6 +145,9 @@ impl Homes {
             if self.refresh(&home_of(&key), cx).is_some() {
                 self.on_followed(&key, partition, &follow, answer, cx);
             }
+        }
+        for reminder in cx.lane.take_reminders() {
+            self.on_reminder(reminder, cx);
         }
         self.derive_holds(cx);
     }

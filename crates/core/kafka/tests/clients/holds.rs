@@ -13,7 +13,7 @@ use pulsar::Input;
 use records::{BacklogPolicy, DEFAULT_NAMESPACE, Retention, TopicName};
 use topics::MessageId;
 use topics::admin::{Condition, Outcome, Request, RequestId, SubscriptionReport, Verb};
-use topics::groups::{Follow, Hold, Standing};
+use topics::groups::{Follow, Hold, Serial, Standing};
 
 use super::*;
 
@@ -324,5 +324,30 @@ fn a_partition_that_is_emptied_goes_on_above_its_old_offsets() {
         assert_eq!(receipt(caller.ask(&mut rig, &request)), (0, 10));
         let records = fetched(&mut rig, &mut caller, &kafka::fetch(HAULS, 0, 1 << 20));
         assert_eq!(records, Ok(vec![(10, "new".into())]));
+    }
+}
+
+#[test]
+fn a_hold_that_a_late_letter_has_made_ends_unless_its_group_uses_the_topic() {
+    for hold in [Hold::AtLeast(4), Hold::Exactly(4), Hold::AtLeastWhole, Hold::Whole] {
+        for (has_committed, is_deleted) in [(false, false), (true, true), (true, false)] {
+            let (mut rig, mut caller) = partitioned();
+            if has_committed {
+                commit(&mut rig, &mut caller, 0, 7);
+                operate(&mut rig, 0, Verb::Unsubscribe { name: SUBSCRIPTION.into(), force: true });
+            }
+            if is_deleted {
+                caller.ask(&mut rig, &deletion());
+            }
+            for _ in 0..2 {
+                let (topic, group, asker) = (partition(0), GROUP.into(), (rig.server.lane.id(), 0));
+                let serial = Serial::default();
+                rig.server.lane.post_follow(Follow { topic, ordinal: None, group, hold, serial, asker });
+                rig.settle(None);
+            }
+            assert_ne!(held(&mut rig), [None]);
+            (0..100).for_each(|_| rig.tick(None));
+            assert_eq!(held(&mut rig), [(has_committed && !is_deleted).then_some(3)], "{hold:?}");
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::mem;
 
 use ledger::log::Log;
 use records::TopicName;
-use topics::groups::{Follow, Followed};
+use topics::groups::{Follow, Followed, Reminder};
 use topics::transactions::Letter;
 use topics::{Address, GroupStore, Progress, Request};
 
@@ -96,15 +96,20 @@ impl Lane {
         self.post(Letter::Follow(self.cluster.shard_of(&follow.topic), Box::new(follow)));
     }
 
-    /// Whether [`Self::take_followed`] has any.
+    /// Whether [`Self::take_followed`] or [`Self::take_reminders`] has any.
     #[inline]
     pub fn has_followed_news(&self) -> bool {
-        !self.followed.is_empty()
+        !self.followed.is_empty() || !self.reminders.is_empty()
     }
 
     /// The owners' answers, each with the number of its question.
     pub fn take_followed(&mut self) -> Vec<(u64, Followed)> {
         mem::take(&mut self.followed)
+    }
+
+    /// What owners have asked of the homes that this lane serves.
+    pub fn take_reminders(&mut self) -> Vec<Reminder> {
+        mem::take(&mut self.reminders)
     }
 
     /// Has the lane flushed again by this time of its own. Each call replaces the last.

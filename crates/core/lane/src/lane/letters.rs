@@ -62,7 +62,8 @@ impl Lane {
             }
             Letter::ToShard(shard, _)
             | Letter::Device(Addressee::Shard(shard), _)
-            | Letter::Follow(shard, _) => shard,
+            | Letter::Follow(shard, _)
+            | Letter::Remind(shard, _) => shard,
         };
         if self.shards.table.is_ready(shard) {
             return Some(self.neighbours.me);
@@ -94,7 +95,10 @@ impl Lane {
                 self.followed.push((number, answer))
             }
             Letter::Followed(..) => {}
-            Letter::ToShard(shard, _) | Letter::Follow(shard, _) => {
+            Letter::Remind(shard, reminder) if self.shards.table.is_ready(shard) => {
+                self.reminders.push(*reminder)
+            }
+            Letter::ToShard(shard, _) | Letter::Follow(shard, _) | Letter::Remind(shard, _) => {
                 self.shards.claim_if_unused(shard, &mut self.cluster)
             }
             Letter::Device(Addressee::Shard(shard), _) if !self.shards.table.is_ready(shard) => {

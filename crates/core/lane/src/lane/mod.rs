@@ -90,6 +90,7 @@ pub struct Lane {
     device_notes: Vec<Box<DeviceNote>>,
     /// What owners have answered to the homes of consumer groups.
     followed: Vec<(u64, topics::groups::Followed)>,
+    reminders: Vec<topics::groups::Reminder>,
     /// When a protocol's next timer is due.
     wanted_at: Time,
     /// Whether a protocol has left work for the next turn, which is then due at once.
@@ -132,6 +133,7 @@ impl Lane {
             relays: Vec::new(),
             device_notes: Vec::new(),
             followed: Vec::new(),
+            reminders: Vec::new(),
             wanted_at: Time::NEVER,
             is_wanted_again: false,
             tuning: config.tuning,

@@ -18,7 +18,7 @@ impl Rig {
         let mut answers = Vec::new();
         while !self.shared.letters.is_empty() {
             match self.shared.letters.remove(0) {
-                Letter::Device(..) | Letter::Follow(..) | Letter::Followed(..) => {
+                Letter::Device(..) | Letter::Follow(..) | Letter::Followed(..) | Letter::Remind(..) => {
                     unreachable!("there are no devices and no groups")
                 }
                 Letter::ToShard(_, note) => self.with(|topics, cx| topics.on_note(note, cx)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::GenerationId;
-use records::TopicName;
+use records::{HOMES, TopicName};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -18,6 +18,11 @@ const SERIAL: &str = "kafka-commit";
 const AWAITED: &str = "kafka-commit-awaited";
 const EMPTY_AT: &str = "kafka-empty-at";
 const NO_OFFSET: &str = "none";
+
+/// The topic that stands for the home of the group with this key, which is its namespace, a slash and its name.
+pub fn home_of(key: &str) -> TopicName {
+    TopicName::of_home(message::key_hash(key.as_bytes()) % HOMES)
+}
 
 /// The generation in which a home was taken over, and a count. It rises through takeovers and losses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +58,29 @@ pub enum Hold {
     Later(Mark),
     /// All that the partition has, since the group has no offset there.
     Whole,
+    /// The same, for a stand-in that is about to be written.
+    AtLeastWhole,
+}
+
+impl Hold {
+    /// What a record needs before it is written, if it holds from this index or else everything.
+    pub fn at_least(index: Option<u64>) -> Self {
+        index.map_or(Self::AtLeastWhole, Self::AtLeast)
+    }
+
+    /// What it needs once it is durable.
+    pub fn exactly(index: Option<u64>) -> Self {
+        index.map_or(Self::Whole, Self::Exactly)
+    }
+}
+
+/// An owner's request that a home say what a group is to hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reminder {
+    /// The group's namespace, a slash and its name.
+    pub key: SmolStr,
+    /// A plain topic, or one partition.
+    pub topic: TopicName,
 }
 
 /// What such a subscription has last been told.
@@ -64,7 +92,7 @@ pub struct Standing {
     pub empty_at: Option<u64>,
     /// The highest that it has heard of.
     pub serial: Serial,
-    /// Whether that is the serial of a commit which may yet fail, so that an earlier commit may still be saved.
+    /// Whether the home has yet to say what is saved. The hold may be that of a commit which has failed.
     pub is_awaited: bool,
 }
 
@@ -98,7 +126,9 @@ impl Standing {
     /// The properties of a subscription's copy on an added partition, where another partition's offset means nothing.
     pub fn bequeath(name: &str, properties: BTreeMap<String, String>) -> BTreeMap<String, String> {
         let own = Self::of(name, || properties.clone().into_iter().collect());
-        own.map_or(properties, |own| Self { held: None, empty_at: Some(0), ..own }.properties())
+        own.map_or(properties, |own| {
+            Self { held: None, empty_at: Some(0), is_awaited: true, ..own }.properties()
+        })
     }
 }
 

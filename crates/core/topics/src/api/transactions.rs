@@ -117,6 +117,8 @@ pub enum Letter {
     Follow(ShardId, Box<Follow>),
     /// The answer, with the number of its question.
     Followed(LaneId, u64, Followed),
+    /// From such an owner, for the home.
+    Remind(ShardId, Box<super::groups::Reminder>),
 }
 
 /// What a shard can be told.

@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use ledger::log::Log;
-use ledger::{GenerationId, LedgerId, Now};
+use ledger::{GenerationId, LedgerId, Level, Now};
 use probe::Bug;
 use smol_str::SmolStr;
 
 use super::{conditions, create, indices};
-use crate::api::groups::{Follow, Followed, Hold, SUBSCRIPTION_PREFIX, Standing};
+use crate::api::groups::{Follow, Followed, Hold, Reminder, SUBSCRIPTION_PREFIX, Standing, home_of};
 use crate::api::transactions::Letter;
 use crate::api::{Address, Event, Events};
 use crate::entries::Offset;
@@ -126,7 +126,12 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     {
         return answer(shard, &follow, Followed::Refused);
     }
-    let key = key.unwrap_or_else(|| create::create_subscription(shard, ledger, &name, true, start, cx));
+    let key = key.unwrap_or_else(|| {
+        // It is known as a hold from its first record on, in case the owner dies before it has found its place.
+        let key = create::create_subscription(shard, ledger, &name, true, start, cx);
+        set_standing(shard, key, Standing { held: None, ..next }, cx);
+        key
+    });
     let topic = &mut shard.table[ledger];
     let (indices, chain) = (topic.entries.indices.as_ref().expect("it has begun"), &topic.entries.chain);
     // Until the scale is saved, a successor might count otherwise. The subscription holds everything meanwhile.
@@ -138,21 +143,39 @@ pub fn on_follow(shard: &mut Shard, follow: Box<Follow>, cx: &mut Context<impl L
     }
 }
 
+/// Asks the homes about the holds that await their word. A home that has died may have left no record of such a hold, and
+/// nothing else would ever end it.
+pub fn review(shard: &Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let topic = &shard.table[ledger];
+    for subscription in topic.subscriptions.iter() {
+        if subscription.standing().is_some_and(|it| it.is_awaited) && cx.shared.level >= Level::TWO {
+            let group = &subscription.name[SUBSCRIPTION_PREFIX.len()..];
+            let key = format!("{}/{group}", topic.name.namespace());
+            let home = cx.shared.sharding.shard_of(&home_of(&key));
+            let reminder = Reminder { key: key.into(), topic: topic.name.clone() };
+            cx.shared.letters.push(Letter::Remind(home, Box::new(reminder)));
+        }
+    }
+}
+
 /// A letter that tightens a hold counts until a later one has said what is saved, since its commit may be saved yet.
 fn is_overtaken(follow: &Follow, last: Option<Standing>) -> bool {
-    let tightens = matches!(follow.hold, Hold::AtLeast(_) | Hold::Whole);
+    let tightens = matches!(follow.hold, Hold::AtLeast(_) | Hold::AtLeastWhole);
     last.is_some_and(|last| last.serial > follow.serial && !(tightens && last.is_awaited))
         && !probe::planted(Bug::LateFollowCounts)
 }
 
 /// Where a letter leaves a subscription, if it has anything to say of that.
 fn standing_after(follow: &Follow, last: Option<Standing>) -> Option<Standing> {
+    // A letter that makes the subscription may have been held up until after its group's deletion, and may come twice.
+    let is_in_doubt = last.is_none_or(|last| last.is_awaited && last.serial == follow.serial);
     let (held, is_awaited) = match follow.hold {
         _ if is_overtaken(follow, last) => return None,
         Hold::Nothing | Hold::Later(_) => return None,
         Hold::AtLeast(index) => (last.map_or(Some(index), |last| last.held.min(Some(index))), true),
-        Hold::Exactly(index) => (Some(index), false),
-        Hold::Whole => (None, false),
+        Hold::Exactly(index) => (Some(index), is_in_doubt),
+        Hold::AtLeastWhole => (None, true),
+        Hold::Whole => (None, is_in_doubt),
     };
     let empty_at = last.and_then(|last| last.empty_at).filter(|_| held.is_none());
     Some(Standing {
@@ -186,8 +209,22 @@ pub fn on_found(
     if next.held.is_none() && entries.chain.start() == entries.chain.stored_end() {
         next.empty_at = entries.indices.as_ref().map(|indices| indices.end());
     }
-    create::set_properties(shard, key, Properties::of(&next.properties()).expect("a few numbers fit"), cx);
+    set_standing(shard, key, next, cx);
     answer(shard, follow, done(shard.table[key.ledger].ordinal, Some(next)));
+}
+
+fn set_standing(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    standing: Standing,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    create::set_properties(
+        shard,
+        key,
+        Properties::of(&standing.properties()).expect("a few numbers fit"),
+        cx,
+    );
 }
 
 fn done(ordinal: u64, standing: Option<Standing>) -> Followed {

@@ -222,6 +222,7 @@ impl Housekeeper {
         readers::review(shard, ledger, look.between.since_start, cx);
         watches::review(shard, ledger, cx);
         devices::review(shard, ledger, cx);
+        super::groups::review(shard, ledger, cx);
         super::held_digests::seek(shard, ledger, None, cx);
         save_postponed(shard, ledger, cx);
         look.expired_bytes += super::compaction::review(shard, ledger, policy, cx);
