@@ -94,6 +94,15 @@ def fill(cluster, megabytes, seconds):
     return client, times
 
 
+def bytes_in_files(cluster, *nodes):
+    """What these storage nodes have on their disks, apart from their journals. It is infinite while files are being deleted."""
+    files = [file for node in nodes for file in cluster.data(node).rglob("*") if "journal" not in str(file)]
+    try:
+        return sum(file.stat().st_blocks * 512 for file in files)
+    except FileNotFoundError:
+        return float("inf")
+
+
 def history_is_read_and_sought(folder):
     """It reports the speeds, and judges only the answers."""
     with archiving(folder, "merge_above_generations=4", shards=1) as (bucket, cluster):
@@ -142,13 +151,7 @@ def feed_is_fetched_once(folder, megabytes=200, shards=2, *more):
             config.write_text(config.read_text().replace("bucket_seconds = 3600", "bucket_seconds = 2"))
             cluster.kill("broker")
             cluster.up("broker")
-            files = lambda: [file for file in cluster.data("storage-0").rglob("*") if "journal" not in str(file)]
-
-            def has_left_the_disks():
-                with contextlib.suppress(FileNotFoundError):
-                    return sum(file.stat().st_blocks * 512 for file in files()) < megabytes * 10**6 / 10
-
-            require(wait_until(has_left_the_disks, 200, 1), "the disks still have the history")
+            require(wait_until(lambda: bytes_in_files(cluster, "storage-0") < megabytes * 10**6 / 10, 200, 1), "the disks still have the history")
             bucket.ranges.clear()
             consumer = client.subscribe("public/default/v-*", "billing", pulsar.ConsumerType.Failover)
             seen = {consumer.receive(60_000).data() for _ in range(count)}
@@ -163,7 +166,9 @@ def lost_node_has_no_history_to_repair(folder):
         fill(cluster, 100, 10)
         # That may leave the last generation, of 20 MB, on the disks, and repair would rightly copy it. It rolls in two seconds.
         time.sleep(4)
-        require(wait_until(lambda: cluster.metric("storage_generations", "storage") <= 3, 90), "closed generations stay")
+        # The generation with the shard's snapshot stays too, and may be closed. So messages are counted, and not generations.
+        held = lambda: bytes_in_files(cluster, *cluster.names("storage")) + cluster.metric("storage_buffered_bytes", "storage")
+        require(wait_until(lambda: held() < 10**6, 90), "messages stay on the disks")
         lost = max(cluster.names("storage"), key=lambda name: cluster.metric("storage_generations", name))
         cluster.kill(lost)
         cluster.replace_disk(lost)

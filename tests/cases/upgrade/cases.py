@@ -203,6 +203,7 @@ OTHERS += [rolling.standalone_finalizes_itself, rolling.restore_needs_the_points
 OTHERS += [way_back.retained_outgrow_the_way_back]
 OTHERS += [rolling.wait_misses_no_old_node, rolling.member_goes_back_before_finalize, rolling.mixed_members_found_a_cluster]
 OTHERS += [rolling.old_command_cannot_rebuild]
+OTHERS += [rolling.early_build_is_mixed_by_mistake]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 
 import pulsar
 from bucket import Bucket
@@ -16,16 +17,18 @@ from members import EARLIEST, Cluster, stock_client
 from trucks import MQTT_PORT, Truck
 
 OLD, NEW = str(PROGRAMS.parent / "tools/ledgerline-0.1.0"), os.environ["LEDGERLINE"]
+# It has level 2, but only as far as that had grown by then.
+EARLY = str(PROGRAMS.parent / "tools/ledgerline-1ecf8a5c")
 PATIENCE = 120
 TRUCKS = [f"fleet/eu/truck-{index}" for index in range(6)]
 SCHEMA = pulsar.schema.StringSchema()
 
 
 class Mixed(Cluster):
-    """A cluster that release 0.1.0 has laid out and started."""
+    """A cluster that release 0.1.0, or another earlier build, has laid out and started."""
 
-    def __init__(self, folder, *settings, **shape):
-        os.environ["LEDGERLINE"] = OLD
+    def __init__(self, folder, *settings, first=OLD, **shape):
+        os.environ["LEDGERLINE"] = first
         super().__init__(folder, "broker:threads=2", *settings, **shape)
         os.environ["LEDGERLINE"] = NEW
 
@@ -176,6 +179,38 @@ def rolls_forward_and_back(folder):
         expect(wait_until(lambda: cluster.command("cluster", "verify")[0], PATIENCE), "`cluster verify` fails")
         expect(bucket.paths("PUT"), "nothing was uploaded")
     return f"{sent} messages came once each"
+
+
+def early_build_is_mixed_by_mistake(folder):
+    """Its nodes may stop or refuse shards beside this build's. Once all are upgraded, nothing is missing and nothing has come twice."""
+    with Mixed(folder, first=EARLY, meta=1, storage=3, brokers=2, shards=8, **{"mqtt-port": MQTT_PORT}) as cluster:
+        cluster.up()
+        fleet = Fleet(cluster)
+        fleet.expect_progress("before the upgrade")
+
+        def replace(name, program):
+            cluster.kill(name)
+            cluster.nodes[name]["command"][0] = program
+            cluster.start(name)
+            time.sleep(4)
+
+        # Each build takes over from the other, and a new storage node is refilled from old ones.
+        for name, program in ("broker-0", NEW), ("broker-1", EARLY), ("broker-0", NEW):
+            replace(name, program)
+        cluster.kill("storage-0")
+        cluster.replace_disk("storage-0")
+        for name, program in ("storage-0", NEW), ("broker-1", EARLY), ("broker-0", NEW):
+            replace(name, program)
+        stopped = len(cluster.last_words())
+        cluster.kill()
+        for name, node in cluster.nodes.items():
+            node["command"][0] = NEW
+            (cluster.folder / f"{name}.log").rename(cluster.folder / f"{name}.mixed.log")
+        cluster.up()
+        fleet.expect_progress("once all are upgraded")
+        sent = fleet.finish()
+        expect(wait_until(lambda: cluster.command("cluster", "verify")[0], PATIENCE), "`cluster verify` fails")
+    return f"{sent} messages came once each, and nodes stopped {stopped} times"
 
 
 def frozen_old_broker_stops(folder):

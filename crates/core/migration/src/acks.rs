@@ -87,8 +87,8 @@ pub fn difference(name: &str, owed: &Listing, has: &Listing, surplus: Surplus) -
             None => {
                 return refuse(format!(
                     "the subscription {name} is owed entry {} on the source, but the target has acked or dropped it. If \
-                     the subscription was moved back on the source, delete it on the target and finish again. If the source \
-                     has only forgotten acks in a crash, or the message has expired, add --keep-target-acks",
+                     the subscription was moved back on the source, delete it on the target and finish again. If the target's \
+                     retention has dropped the message, delete the topic on the target and copy again. If the source has only forgotten acks in a crash, or the message has expired, add --keep-target-acks",
                     wanted.identity.id
                 ));
             }

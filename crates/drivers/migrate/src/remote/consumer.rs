@@ -25,6 +25,7 @@ pub struct Consumer<'a> {
     /// What the broker may still send, in messages. A batch can overdraw it.
     permits: i64,
     grant: i64,
+    is_reader: bool,
     /// Deliveries that came ahead of an answer.
     early: VecDeque<Entry>,
     silent_since: Option<Instant>,
@@ -77,6 +78,7 @@ impl<'a> Consumer<'a> {
             id,
             permits: 0,
             grant: PERMITS_FIRST,
+            is_reader: !matches!(cursor, Cursor::Durable { .. }),
             early: VecDeque::new(),
             silent_since: None,
         })
@@ -187,6 +189,10 @@ impl Drop for Consumer<'_> {
     /// The next attachment to the subscription is refused until this one is gone, so the answer is awaited.
     fn drop(&mut self) {
         if !self.link.is_broken {
+            // Ledgerline takes a close without any permit for an attach that has timed out, and keeps that reader's place for hours.
+            if self.is_reader {
+                self.link.queue(Flow { consumer_id: self.id, permits: 1 }, None);
+            }
             let close =
                 CloseConsumer { consumer_id: self.id, request_id: self.link.next_id(), ..Default::default() };
             self.link.consumer = None;
