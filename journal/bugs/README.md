@@ -707,7 +707,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Tests that passed without judging anything](tests-that-judged-nothing.md)
 - [The admin API misread the names that Java wrote](the-admin-api-misread-names.md)
 - [The admin API refused the longest names of plain topics](the-longest-plain-names-were-refused.md)
-- [The admin API's ID by time passes over messages of that time](an-id-by-time-passes-messages.md)
+- [The admin API's ID by time passed over messages of that time](an-id-by-time-passes-messages.md)
 - [The backlog that was shown was not the one that was enforced](two-backlogs.md)
 - [The balancer moved a shard a minute after all traffic had ended](idle-cluster-moved-a-shard.md)
 - [The bucket's keys were read once](the-buckets-keys-were-read-once.md)

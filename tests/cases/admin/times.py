@@ -25,5 +25,5 @@ def id_by_time_passes_messages(folder):
                     ids.append((stored[1], stored[2]))
         answers = {place: cluster.must("GET", f"{TOPIC}/messageid/{1000 * (began + place)}") for place in range(5, 100, 10)}
         named = {place: ids.index((answer["ledgerId"], answer["entryId"])) for place, answer in answers.items()}
-        late = {place: found for place, found in named.items() if found > place}
-        return not late, f"{len(late)} of {len(named)} answers lie after the message of that time: {late}"
+        late = {place: found for place, found in named.items() if found != place}
+        return not late, f"{len(late)} of {len(named)} answers name another message than the first of that time: {late}"

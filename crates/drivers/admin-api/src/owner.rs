@@ -83,6 +83,7 @@ impl Api {
                     | Outcome::ClientsAwaited
                     | Outcome::Transactions(_)
                     | Outcome::Bytes(_)
+                    | Outcome::Bracket { .. }
                     | Outcome::Interrupted => return outcome,
                 }
             }

@@ -85,6 +85,7 @@ pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Bo
         | Outcome::NotNow
         | Outcome::Transactions(_)
         | Outcome::Bytes(_)
+        | Outcome::Bracket { .. }
         | Outcome::Interrupted => Err(Failure::missing(format!("{} has no such message", names.topic))),
     }
 }

@@ -3,6 +3,7 @@
 use ::topics::MessageId;
 use ::topics::admin::{Outcome, Verb};
 use axum::Json;
+use ledger::WallTime;
 use records::TopicName;
 use serde::Deserialize;
 use serde_json::json;
@@ -12,6 +13,9 @@ use crate::failure::Failure;
 use crate::input::Body;
 use crate::path::{Names, TOPIC};
 use crate::route::{Routes, get, put};
+
+/// A search reads no more entries than this in order, so that it ends before its caller gives up. Its answer is then early.
+const SCAN_ENTRIES_MAX: usize = 1000;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -35,25 +39,48 @@ async fn entry_at(
 /// The first entry that was published at a time or later, or else the place after the last.
 async fn id_at(api: Api, names: Names) -> Answer {
     let (topic, time) = (&names.topic, names.get::<u64>("time")?);
+    api.require_finalized().await?;
     api.check_single(topic).await?;
-    let found = match entry_at(&api, topic, MessageId::EARLIEST, 0).await? {
-        None => MessageId::EARLIEST,
-        Some((first, published)) if published >= time => first,
-        Some((first, _)) => {
-            // Each step is from an ID and not from the start, which retention may move meanwhile.
-            let (mut earlier, mut steps, mut is_growing) = (first, 1, true);
-            while steps > 0 {
-                let next =
-                    entry_at(&api, topic, earlier, steps).await?.filter(|&(_, published)| published < time);
-                earlier = next.map_or(earlier, |(id, _)| id);
-                is_growing &= next.is_some();
-                steps = if is_growing { steps * 2 } else { steps / 2 };
-            }
-            entry_at(&api, topic, earlier, 1).await?.map_or(after(earlier), |(id, _)| id)
+    let found = match api.ask(topic, Verb::Bracket(WallTime(time))).await? {
+        Outcome::Bracket { first, last, disorder } => {
+            search(&api, topic, time, [first, last], disorder).await?
         }
+        _ => MessageId::EARLIEST,
     };
     let partition = topic.partition_index().map_or(-1, i64::from);
     Ok(Json(json!({ "ledgerId": found.ledger, "entryId": found.entry, "partitionIndex": partition })))
+}
+
+/// Publish times need not rise. So it leaps only over what the `disorder` up to the `last` entry allows, and reads the rest in order.
+async fn search(
+    api: &Api,
+    topic: &TopicName,
+    time: u64,
+    [first, last]: [MessageId; 2],
+    disorder: u64,
+) -> Result<MessageId, Failure> {
+    let mut earlier = match entry_at(api, topic, first, 0).await? {
+        Some((id, published)) if published < time => id,
+        found => return Ok(found.map_or(first, |(id, _)| id)),
+    };
+    let is_surely_early = |(id, published): &(MessageId, u64)| {
+        (id.ledger, id.entry) <= (last.ledger, last.entry) && *published < time.saturating_sub(disorder)
+    };
+    // Each step is from an ID and not from the start, which retention may move meanwhile.
+    let (mut steps, mut is_growing) = (1, true);
+    while steps > 0 {
+        let next = entry_at(api, topic, earlier, steps).await?.filter(is_surely_early);
+        earlier = next.map_or(earlier, |(id, _)| id);
+        is_growing &= next.is_some();
+        steps = if is_growing { steps * 2 } else { steps / 2 };
+    }
+    for _ in 0..SCAN_ENTRIES_MAX {
+        match entry_at(api, topic, earlier, 1).await? {
+            Some((id, published)) if published < time => earlier = id,
+            found => return Ok(found.map_or(after(earlier), |(id, _)| id)),
+        }
+    }
+    Ok(after(earlier))
 }
 
 /// The place that follows an entry. It need not be the next entry's ID.

@@ -200,6 +200,8 @@ pub enum Verb {
     },
     /// Answered with the [`Outcome::Bytes`] of all that lies at this place or later. It needs level 2.
     WeighFrom(MessageId),
+    /// Answered with the [`Outcome::Bracket`] of this publish time, or [`Outcome::NoEntry`] if nothing can be read. It needs level 2.
+    Bracket(WallTime),
 }
 
 /// How much of an operator's seek is to be done.
@@ -315,6 +317,15 @@ pub enum Outcome {
     Transactions(Box<super::transactions::Report>),
     /// An estimate of a size. Only a verb of level 2 is answered so.
     Bytes(u64),
+    /// Where a search by publish time has to look. Only a verb of level 2 is answered so.
+    Bracket {
+        /// All entries before this one are earlier than that time.
+        first: MessageId,
+        /// The last entry of which `disorder` holds.
+        last: MessageId,
+        /// By how many milliseconds the publish times between the two may be out of order.
+        disorder: u64,
+    },
 }
 
 /// Where a topic's owner is.

@@ -218,6 +218,12 @@ fn apply_verb(
             let end = end.min(chain.readable_end()).min(asked_end);
             skip::to(shard, key, end, cx);
         }
+        Verb::Bracket(time) => {
+            let topic = &shard.table[ledger?];
+            let (ends, disorder) = peek::bracket(topic, time).ok_or(Outcome::NoEntry)?;
+            let [first, last] = ends.map(|offset| topic.entries.chain.id(offset));
+            return Ok(Some(Outcome::Bracket { first, last, disorder }));
+        }
         Verb::WeighFrom(place) => {
             let Topic { entries, sizes, .. } = &shard.table[ledger?];
             let offsets = place_of(place, &entries.chain)?.max(entries.chain.start())..sizes.end();

@@ -63,6 +63,11 @@ pub fn of_verb(topic: &Topic, verb: &Verb, log: &impl Log) -> Spots {
             .map(Spot::Offset)
             .into_iter()
             .collect(),
+        Verb::Bracket(time) => super::peek::bracket(topic, *time)
+            .into_iter()
+            .flat_map(|(ends, _)| ends)
+            .map(Spot::Offset)
+            .collect(),
         Verb::Transactions(_) => chain.spot_before(chain.readable_end()).into_iter().collect(),
         Verb::PeekUnacked { name, nth } => {
             super::peek::nth_unacked(topic, name, *nth).map(Spot::Offset).into_iter().collect()

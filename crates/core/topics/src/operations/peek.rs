@@ -1,13 +1,13 @@
 //! Showing an operator one entry, without moving any cursor.
 
-use ledger::LedgerId;
 use ledger::log::Log;
 use ledger::protocol::Class;
+use ledger::{LedgerId, WallTime};
 
 use crate::api::Events;
 use crate::api::admin::{Outcome, RequestId};
 use crate::cursor::Cursor;
-use crate::entries::{Fetched, Offset};
+use crate::entries::{Candidates, Entries, Fetched, Offset};
 use crate::log::Reader;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -23,6 +23,15 @@ pub fn step_from(topic: &Topic, place: Offset, steps: i64) -> Option<Offset> {
     let shown = with_void(topic, &Cursor::default());
     let before = shown.unacked_before(place.min(topic.entries.chain.readable_end()));
     nth_of(&shown, (before + 1).checked_add_signed(steps)?)
+}
+
+/// The first and the last of the entries among which a publish time begins, and by how much their times may be out of order.
+pub fn bracket(topic: &Topic, time: WallTime) -> Option<([Offset; 2], u64)> {
+    let Entries { chain, timeline, .. } = &topic.entries;
+    let newest = chain.readable_end().checked_sub(1).filter(|&newest| newest >= chain.start())?;
+    let Candidates { offsets, disorder } = timeline.first_published(time);
+    let ends = [offsets.start, offsets.end.saturating_sub(1)];
+    Some((ends.map(|offset| offset.clamp(chain.start(), newest)), disorder))
 }
 
 fn nth_of(cursor: &Cursor, nth: u64) -> Option<Offset> {
