@@ -803,7 +803,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [`consume` reported success although its acks were lost](consume-loses-its-acks.md)
 - [`feeds delete` deleted an old topic whose name ends in `*`](feeds-delete-took-a-topic.md)
 - [`ledgerline consume` acked encrypted messages, and showed wrong keys](consume-acked-what-it-could-not-read.md)
-- [`migrate copy --follow` uses up the source's places for readers](following-uses-up-readers-places.md)
+- [`migrate copy --follow` used up the source's places for readers](following-uses-up-readers-places.md)
 - [`storage forget` and `storage drain` overlooked what etcd had forgotten](forget-overlooked-a-lost-history.md)
 - [`storage forget` said "That risks nothing" of the last copy](forget-risked-nothing.md)
 - [`storage forget` trusted a seat that knew of damage](forget-trusted-a-damaged-seat.md)

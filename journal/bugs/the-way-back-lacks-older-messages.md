@@ -8,4 +8,6 @@
 
 **Proposed fix.** Compare the starts. Where the target lacks older messages, copy the topic afresh, or refuse and say so.
 
+**So far.** The refusal now names the remedy that loses nothing, and `--keep-target-acks` says how many entries it gives up.
+
 **Test.** The case `migration/way-back-lacks-older-messages`, which is expected to fail.
