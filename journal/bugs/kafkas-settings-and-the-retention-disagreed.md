@@ -15,6 +15,8 @@
 
 **Fix.** A creation or a change is one request and one transaction, which writes the properties and the retention together. `records::kafka_settings` is the whole rule. A change always writes the limit that it names, and leaves the other as it is. What a setting lifts by implication, such as the namespace's time to live, gets the value `WAIVED`. That never replaces a topic's own time to live, and ends with the settings. A setting without a value is now refused, as in Kafka, where it used to count as a deletion.
 
+At first `compact` used that value too, and a tester found that its end then gave a topic the limit that it had been created without. What only that policy lifts now has the value `SUSPENDED`.
+
 **What it costs.** The admin API has one more route, `kafkaSettings`. Setting one limit on a topic that exists no longer lifts the other limit that it inherits. A topic whose time to live an earlier build has set to 0 keeps that.
 
 **Tests.** Those of `records::kafka_settings`, `a_topic_is_created_with_its_retention_in_one_write_and_deleting_it_refunds_both` and `of_two_changes_of_kafkas_settings_at_once_neither_undoes_the_other`.

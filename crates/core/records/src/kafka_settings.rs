@@ -107,7 +107,7 @@ impl Changes {
                 ((limit.field)(own), setting(properties, limit.name).and_then(|it| limit.of(it)));
             if names(limit.name) {
                 // While the policy keeps everything, a limit is only remembered.
-                *field = if keeps_all { Retention::WAIVED } else { wanted };
+                *field = if keeps_all { Retention::SUSPENDED } else { wanted };
             } else if names(POLICY) && keeps_all && !Retention::is_lifted(*field) {
                 // What returns when that policy ends is what held until now, whoever had set it.
                 match field.map(|own| own.div_ceil(limit.own_step).saturating_mul(limit.step)) {
@@ -115,8 +115,8 @@ impl Changes {
                     Some(value) => properties.insert(key_of(limit.name), value.to_string()),
                     None => properties.remove(&key_of(limit.name)),
                 };
-                *field = Retention::WAIVED;
-            } else if kept_all && !keeps_all && *field == Retention::WAIVED {
+                *field = Retention::SUSPENDED;
+            } else if kept_all && !keeps_all && *field == Retention::SUSPENDED {
                 *field = wanted;
             }
         }
@@ -137,10 +137,10 @@ impl Changes {
     pub fn create(&self, properties: &mut Notes) -> Retention {
         let mut own = Retention::default();
         self.apply(properties, &mut own);
-        if has_say(properties) {
-            for limit in [&mut own.age_seconds, &mut own.bytes] {
-                *limit = limit.or(Retention::WAIVED);
-            }
+        let (given, others): (Vec<_>, Vec<_>) =
+            LIMITS.iter().partition(|it| setting(properties, it.name).is_some());
+        if !given.is_empty() {
+            others.iter().for_each(|limit| *(limit.field)(&mut own) = Retention::WAIVED);
         }
         own
     }

@@ -47,9 +47,12 @@ impl Retention {
     /// The same in a topic's own record, but only for as long as [Kafka's settings](crate::kafka_settings) say what it keeps.
     pub const WAIVED: Option<u64> = Some(u64::MAX - 2);
 
-    /// Whether a limit is [`Self::LIFTED`] or [`Self::WAIVED`].
+    /// The same, but only for as long as those settings have a policy that keeps everything.
+    pub const SUSPENDED: Option<u64> = Some(u64::MAX - 3);
+
+    /// Whether a limit is any of those three.
     pub fn is_lifted(limit: Option<u64>) -> bool {
-        limit == Self::LIFTED || limit == Self::WAIVED
+        [Self::LIFTED, Self::WAIVED, Self::SUSPENDED].contains(&limit)
     }
 
     /// It keeps everything, whatever its namespace has.

@@ -103,3 +103,17 @@ fn a_setting_spares_a_topics_own_time_to_live_and_ends_with_all_that_it_has_waiv
     assert_eq!(Topic::with("retention.ms=-1").set("retention.ms"), INHERITED);
     assert_eq!(Topic::with("cleanup.policy=compact").set("cleanup.policy"), INHERITED);
 }
+
+#[test]
+fn a_policy_that_comes_and_goes_leaves_each_limit_as_it_was() {
+    for created in ["", "retention.ms=-1", "retention.bytes=1", "retention.ms=1 retention.bytes=1"] {
+        for changed in ["", "retention.ms=90000", "retention.bytes=-1", "retention.ms"] {
+            let mut topic = Topic::with(created);
+            let before = topic.set(changed);
+            assert_eq!(topic.set("cleanup.policy=compact"), [None; 3]);
+            assert_eq!(topic.set("cleanup.policy=delete"), before, "{created}, and then {changed}");
+        }
+        let mut topic = Topic::with(&format!("cleanup.policy=compact {created}"));
+        assert_eq!(topic.set("cleanup.policy"), Topic::with(created).set(""), "{created}");
+    }
+}
