@@ -1,7 +1,7 @@
 //! A request's frame and its header, which calls are offered, and the frame of an answer.
 
 use bytes::{Buf, Bytes};
-use kafka_protocol::messages::{ApiKey, ResponseHeader};
+use kafka_protocol::messages::{ApiKey, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use lane::Decoded;
 use lane::traffic::Work;
@@ -43,6 +43,11 @@ pub const OFFERED: &[(ApiKey, i16, i16)] = &[
     (ApiKey::IncrementalAlterConfigs, 0, 0),
     (ApiKey::OffsetDelete, 0, 0),
 ];
+
+/// Later versions that are served although they are not listed, since they add nothing. Sarama before 1.46 takes its versions
+/// from a setting, and does not look at the list.
+const UNLISTED: &[(ApiKey, i16)] =
+    &[(ApiKey::Metadata, 10), (ApiKey::OffsetFetch, 7), (ApiKey::InitProducerId, 4), (ApiKey::ListGroups, 3)];
 
 /// Whether a connection that begins with these bytes speaks Kafka's protocol.
 ///
@@ -153,9 +158,10 @@ impl Frame {
     /// Its call, or why it cannot be answered. ApiVersions may come in any version.
     pub(crate) fn call(&self) -> Result<ApiKey, String> {
         let (key, version) = (self.key, self.head.version);
+        let unlisted = UNLISTED.iter().find(|(call, _)| *call as i16 == key).map_or(0, |&(_, last)| last);
         match OFFERED.iter().find(|(offered, ..)| *offered as i16 == key) {
             Some(&(call, first, last))
-                if (first..=last).contains(&version) || call == ApiKey::ApiVersions =>
+                if (first..=last.max(unlisted)).contains(&version) || call == ApiKey::ApiVersions =>
             {
                 Ok(call)
             }
@@ -179,8 +185,16 @@ impl Frame {
     }
 
     /// The request, if it is well formed and within [its bounds](crate::bounds).
-    pub(crate) fn decode<T: Decodable + Bounded>(&self) -> Result<T, String> {
-        let request = T::decode(&mut self.body.clone(), self.head.version);
+    pub(crate) fn decode<T: Decodable + HeaderVersion + Bounded>(&self) -> Result<T, String> {
+        let (version, mut body) = (self.head.version, self.body.clone());
+        // From its second version on, a header ends with fields that have tags.
+        let header = T::header_version(version);
+        if header >= 2 {
+            body = self.whole.clone();
+            RequestHeader::decode(&mut body, header)
+                .map_err(|error| format!("a header is malformed: {error}"))?;
+        }
+        let request = T::decode(&mut body, version);
         bounds::check(request.map_err(|error| format!("a request is malformed: {error}"))?)
     }
 }

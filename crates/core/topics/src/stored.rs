@@ -32,7 +32,7 @@ pub use self::compaction::{
 pub use self::devices::{
     DeviceRecord, DueWill, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
 };
-pub use self::entries::{EntriesRecord, KnownBatch, Leaps, SavedBatch, SavedLedger, Spacing};
+pub use self::entries::{EntriesRecord, FarAhead, KnownBatch, Leaps, SavedBatch, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, IndexedPointer, Pointer};
 pub use self::groups::{Commit, GroupPartition, GroupRecord, Release, SavedGroup, SavedMember};
 pub use self::quirks::{FormerUse, PossibleZero, QuirkRecord, SkipRisk};

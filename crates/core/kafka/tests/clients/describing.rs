@@ -47,3 +47,26 @@ fn without_the_catalogue_only_its_owner_says_that_a_plain_topic_exists() {
     let missing = with_and_without(Bug::AnyNameIsAPlainTopic, || told_without_the_catalogue("hauls", true));
     assert_eq!(missing, [in_doubt, plain]);
 }
+
+#[test]
+fn a_client_that_does_not_ask_for_versions_is_served_in_later_ones() {
+    use kafka_protocol::protocol::{Decodable, Request};
+
+    fn ask_in<R: Request>(version: i16, request: &R) -> R::Response {
+        let (mut rig, mut caller) = begin();
+        assert!(caller.offer(&mut rig, &kafka::frame_in(version, 1, request).unwrap()));
+        (0..10).for_each(|_| rig.tick(None));
+        // Its size, its correlation ID, and no fields with tags.
+        R::Response::decode(&mut caller.next_frame(&mut rig).unwrap().slice(9..), version).unwrap()
+    }
+    for version in [9, 10] {
+        assert_eq!(ask_in(version, &kafka::metadata(TOPIC)).topics[0].partitions.len(), 1);
+    }
+    for version in [6, 7] {
+        assert_eq!(ask_in(version, &kafka::offsets("billing")).error_code, 0);
+    }
+    for version in [2, 3, 4] {
+        let request = kafka_protocol::messages::InitProducerIdRequest::default().with_transactional_id(None);
+        assert!(ask_in(version, &request).producer_id.0 >= 0);
+    }
+}

@@ -250,3 +250,37 @@ fn what_has_expired_since_it_was_read_ahead_is_not_sent() {
     caller.ask(&mut rig, &batch(7, 2..3));
     assert_eq!(fetched(&mut rig, &mut caller, &kafka::fetch(TOPIC, 1, 1 << 20)), Ok(vec![(2, "2".into())]));
 }
+
+#[test]
+fn a_record_is_found_by_its_time_however_far_ahead_that_is() {
+    let (mut rig, mut caller) = begin();
+    let now = rig.now.wall.0 as i64;
+    let day = |days: i64| now + days * 86_400_000;
+    for days in [0, 40, 0, 5, 400, 0] {
+        let mut batch = kafka::batch(-1, 0, [Bytes::from("plan")]).to_vec();
+        batch[27..35].copy_from_slice(&day(days).to_be_bytes());
+        let checksum = crc32c::crc32c(&batch[21..]);
+        batch[17..21].copy_from_slice(&checksum.to_be_bytes());
+        caller.ask(&mut rig, &kafka::produce(TOPIC, batch.into()));
+        (0..3).for_each(|_| rig.tick(None));
+    }
+    for _ in 0..3 {
+        assert_eq!([0, 1, 41, 401].map(|days| offset_at(&mut rig, &mut caller, day(days))), [0, 1, 4, -1]);
+        caller = take_over(&mut rig);
+    }
+}
+
+#[test]
+fn the_first_offset_is_never_told_above_that_of_a_group() {
+    let (mut rig, mut caller) = begin();
+    caller.ask(&mut rig, &batch(-1, 0..3));
+    caller.ask(&mut rig, &kafka::commit("billing", ("", -1), TOPIC, 3));
+    (0..4).for_each(|_| rig.tick(None));
+    rig.start_cold(true);
+    let mut caller = Caller::new(&mut rig);
+    let (_, next) = receipt(caller.ask(&mut rig, &batch(-1, 0..1)));
+    let deleted = caller.ask(&mut rig, &kafka::delete_records(TOPIC, 3)).topics.remove(0);
+    assert!(next > 3 && deleted.partitions[0].low_watermark == next, "{next}, {deleted:?}");
+    assert_eq!(offset_at(&mut rig, &mut caller, -2), 3);
+    assert_eq!(fetched(&mut rig, &mut caller, &kafka::fetch(TOPIC, 3, 1)), Ok(vec![(next, "0".into())]));
+}

@@ -143,6 +143,35 @@ fn every_index_leads_to_its_entry_in_a_few_reads() {
 }
 
 #[test]
+fn a_search_reads_nothing_older_than_a_recent_entrys_ledger_and_nothing_from_the_bucket_for_the_disks() {
+    let mut rig = counting();
+    for _ in 0..40 {
+        batches(&mut rig, 2, 50);
+        rig.wait(100);
+        rig.roll();
+    }
+    rig.crash();
+    let generations = Vec::from_iter(rig.log.ledgers.keys().filter(|key| key.1 == LEDGER).map(|key| key.0));
+    for generation in rig.log.closed.iter_mut().filter(|it| it.id < generations[30]) {
+        generation.archived = Some(ledger::archive::Archived { home: Default::default(), is_index: false });
+        generation.seats.clear();
+    }
+    for index in (3000..4000).step_by(25) {
+        attach(&mut rig, TOPIC);
+        rig.log.oldest_read = None;
+        locate(&mut rig, Target::Index(index));
+        rig.settle();
+        let oldest = generations[if index < 3700 { 30 } else { index as usize / 100 }];
+        assert!(rig.log.oldest_read.is_some_and(|it| it >= oldest), "{:?} for {index}", rig.log.oldest_read);
+        rig.flow(B, 1);
+        assert_eq!(
+            rig.frames(B).pop().unwrap().body.unwrap().metadata().unwrap().index(),
+            Some(index / 50 * 50)
+        );
+    }
+}
+
+#[test]
 fn entries_from_before_the_first_such_client_are_spaced_and_those_on_their_way_too() {
     let mut rig = at_level_2(Rig::new());
     batches(&mut rig, 2, 3);

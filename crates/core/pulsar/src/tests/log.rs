@@ -18,6 +18,7 @@ pub struct MemoryLog {
     pub unconfirmed: VecDeque<(Ticket, Option<(LedgerId, Payload)>)>,
     pub reads: BTreeMap<ReadId, (Span, Class)>,
     pub reads_started: u64,
+    pub oldest_read: Option<GenerationId>,
     pub barriers: u64,
     pub wants_roll: bool,
     pub is_merge_held_up: bool,
@@ -206,6 +207,7 @@ impl Log for MemoryLog {
     fn read(&mut self, span: Span, class: Class) -> ReadId {
         assert!(!span.entries.is_empty());
         self.reads_started += 1;
+        self.oldest_read = Some(self.oldest_read.map_or(span.generation, |it| it.min(span.generation)));
         self.reads.insert(ReadId(self.reads_started), (span, class));
         ReadId(self.reads_started)
     }

@@ -10,7 +10,7 @@ pub(crate) const BATCH_BITS: u32 = message::BATCH_MESSAGES_MAX.ilog2();
 /// Where a reader is to go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
-    /// To the oldest entry that is kept.
+    /// To the oldest entry that is kept. It is told no index above the offset of a group that holds the topic.
     First,
     /// Past all that can be read. The messages of open transactions are still to come from there.
     End,
@@ -27,7 +27,7 @@ pub enum Target {
 pub struct Located {
     /// For the entries that it will be sent.
     pub scale: Scale,
-    /// None of those has a lower index. Unless it has gone by time, the first of them begins here, if it is shown.
+    /// None of those has a lower index. If it has gone to an index, the first of them begins here, if it is shown.
     pub index: u64,
     /// The index after every message that had been confirmed when it asked.
     pub end: u64,

@@ -127,6 +127,12 @@ impl Chain {
                 .map_or(first, |link| link.end)
     }
 
+    /// The offset from which on no entry is only in the bucket.
+    pub fn start_on_disks(&self, log: &impl Log) -> Offset {
+        let last = log.closed().iter().rfind(|generation| !generation.is_on_disks());
+        last.map_or(self.start(), |generation| self.link_offsets(generation.last()).end)
+    }
+
     /// The entries that were confirmed in this generation. If there are none, that is where they would be.
     pub(super) fn offsets_in(&self, generation: GenerationId) -> Range<Offset> {
         let index = self.links.partition_point(|link| link.generation < generation);

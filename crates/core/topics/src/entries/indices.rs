@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use budget::{Account, Charge};
-use ledger::Time;
+use ledger::{Time, WallTime};
 use message::{Metadata, Series};
 use probe::Bug;
 
@@ -15,7 +15,7 @@ use super::leaps::Pace;
 use super::offset::Offset;
 use super::sequences::{Judgement, Sequences};
 use crate::api::{BATCH_BITS, Scale};
-use crate::stored::{EntriesRecord, KnownBatch, Leaps, Record};
+use crate::stored::{EntriesRecord, FarAhead, KnownBatch, Leaps, Record};
 
 /// So many of the entries from before the counting began get indices.
 const SPACED_ENTRIES_MAX: u64 = 1 << (51 - BATCH_BITS);
@@ -36,6 +36,8 @@ pub struct Indices {
     /// Whether the state ledger lacks those two.
     has_leapt: bool,
     pace: Pace,
+    /// With whether the state ledger lacks it.
+    far_ahead: Option<Box<(FarAhead, bool)>>,
     /// What the state ledger has for `confirmed`, once it has the scale.
     saved: Option<u64>,
     sequences: Sequences,
@@ -62,6 +64,7 @@ impl Indices {
             lead: 0,
             has_leapt: false,
             pace: Pace::default(),
+            far_ahead: None,
             saved: Some(next),
             sequences: Sequences::default(),
         })
@@ -154,15 +157,21 @@ impl Indices {
             self.saved = Some(self.confirmed);
         }
         let leap = (is_due && std::mem::take(&mut self.has_leapt)).then(|| self.leap());
+        let far = self.far_ahead.as_deref_mut().filter(|(_, is_unsaved)| *is_unsaved && self.saved.is_some());
+        let far = far.map(|(far, is_unsaved)| {
+            *is_unsaved = false;
+            Record::Entries(EntriesRecord::FarAhead(far.clone()))
+        });
         let batches = std::iter::from_fn(|| self.sequences.take_change(self.saved?));
-        scale.into_iter().chain(is_due.then_some(next)).chain(leap).chain(batches.map(record_of))
+        scale.into_iter().chain(is_due.then_some(next)).chain(leap).chain(far).chain(batches.map(record_of))
     }
 
     /// The records for a snapshot. Its changes must have just been taken.
     pub fn save(&self) -> impl Iterator<Item = Record> {
         let all = |next| {
             let leap = (self.lead > 0).then(|| self.leap());
-            self.records().into_iter().chain(leap).chain(self.sequences.save(next).map(record_of))
+            let far = self.far_ahead().map(|far| Record::Entries(EntriesRecord::FarAhead(far.clone())));
+            self.records().into_iter().chain(leap).chain(far).chain(self.sequences.save(next).map(record_of))
         };
         self.saved.into_iter().flat_map(all)
     }
@@ -173,6 +182,24 @@ impl Indices {
 
     fn records(&self) -> [Record; 2] {
         [EntriesRecord::Indexed(self.scale), EntriesRecord::NextIndex(self.confirmed)].map(Record::Entries)
+    }
+}
+
+/// The entries whose times the timeline does not believe. A record of Kafka's may carry any date, and must be found by it.
+impl Indices {
+    #[cold]
+    pub fn note_far_ahead(&mut self, offset: Offset, time: WallTime) {
+        let (start, latest) =
+            self.far_ahead().map_or((offset, time), |far| (far.offsets.start, far.latest.max(time)));
+        self.far_ahead = Some(Box::new((FarAhead { offsets: start..offset + 1, latest }, true)));
+    }
+
+    pub fn load_far_ahead(&mut self, far: FarAhead) {
+        self.far_ahead = Some(Box::new((far, false)));
+    }
+
+    pub fn far_ahead(&self) -> Option<&FarAhead> {
+        self.far_ahead.as_deref().map(|(far, _)| far)
     }
 }
 

@@ -81,6 +81,9 @@ impl Entries {
         }
         if let Some(indices) = &mut self.indices {
             indices.confirm(offset, if is_whole { entry.summary.messages() } else { 0 });
+            if !Timeline::believes(published, stored_at) {
+                indices.note_far_ahead(offset, published);
+            }
         }
         self.tail.push(offset, entry, cached);
         offset
@@ -102,6 +105,21 @@ impl Entries {
         }
         if let Some(indices) = &mut self.indices {
             indices.replay(metadata);
+            if !Timeline::believes(WallTime(metadata.publish_time), by) {
+                indices.note_far_ahead(offset, WallTime(metadata.publish_time));
+            }
+        }
+    }
+
+    /// Where the first entry with a publish time at or after `time` is, even if that time is far ahead.
+    pub fn first_published(&self, time: WallTime) -> Candidates {
+        let believed = self.timeline.first_published(time);
+        let far = self.indices.as_ref().and_then(|indices| indices.far_ahead());
+        let far = far.filter(|far| far.latest >= time && far.offsets.end > self.chain.start());
+        let latest = far.map_or(Offset::MAX, |far| far.offsets.start);
+        Candidates {
+            offsets: believed.offsets.start.min(latest)..believed.offsets.end.min(latest),
+            ..believed
         }
     }
 

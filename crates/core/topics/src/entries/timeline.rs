@@ -82,14 +82,19 @@ impl Timeline {
         self.record_between(end, now, now, published);
     }
 
-    /// The same, if all that is known is that they were stored between `from` and `now`.
+    /// Whether it takes note of the time that a producer has given an entry which is stored `now`.
+    #[inline]
+    pub fn believes(published: WallTime, now: WallTime) -> bool {
+        published.0 <= now.0.saturating_add(AHEAD_MILLIS_MAX)
+    }
+
+    /// The same as [`Self::record`], if all that is known is that they were stored between `from` and `now`.
     pub fn record_between(&mut self, end: Offset, from: WallTime, now: WallTime, published: WallTime) {
         let last = self.last();
         if end <= last.end {
             return;
         }
-        let is_believable = published.0 <= now.0.saturating_add(AHEAD_MILLIS_MAX);
-        let published = if is_believable { published.0 } else { now.0 };
+        let published = if Self::believes(published, now) { published.0 } else { now.0 };
         // A clock that is behind the previous owner's must not make older entries expire.
         let stored_by = now.0.max(last.stored_by);
         let stored_from = match from < now {

@@ -137,7 +137,10 @@ pub fn locate(
         Target::End | Target::NewFirst(None) => (0, chain.readable_end()),
         Target::Index(index) | Target::NewFirst(Some(index)) => (index, chain.start()),
     };
-    let locator = Locator::new(wanted, scale, from..chain.stored_end(), end);
+    // Sarama takes a committed offset below the first for out of range, and skips to the end without ever fetching there.
+    let holds = topic.subscriptions.iter().filter(|_| target == Target::First);
+    let held = holds.filter_map(|each| each.standing()?.held).min();
+    let locator = Locator::new(wanted, scale, from..chain.stored_end(), end).telling_at_most(held);
     let time = if let Target::Time(time) = target { Some(time) } else { None };
     let subscription = topic.subscriptions.with_id(id).expect("it has a consumer");
     assert!(!subscription.durable, "only a reader moves without a record");

@@ -61,6 +61,17 @@ pub enum EntriesRecord {
         /// No later message has a lower index.
         to: u64,
     },
+    /// It replaces the last such record.
+    FarAhead(FarAhead),
+}
+
+/// The entries of a topic that counts its messages whose publish times are too far ahead for its timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarAhead {
+    /// From the first of them to the last.
+    pub offsets: Range<u64>,
+    /// The latest of their times.
+    pub latest: WallTime,
 }
 
 /// How far a shard's indices have leapt.

@@ -123,7 +123,7 @@ impl Search {
         seeker: Seeker,
     ) -> Box<Self> {
         let sought = time.unwrap_or_default();
-        let mut search = Self::among(entries.timeline.first_published(sought), sought, None);
+        let mut search = Self::among(entries.first_published(sought), sought, None);
         search.end = entries.chain.readable_end();
         search.by_index = Some(ByIndex { locator, is_by_time: time.is_some(), seeker });
         search
