@@ -260,5 +260,5 @@ fn a_deletion_of_records_stops_at_a_groups_offset() {
         commit(&mut rig, &mut caller, NOBODY, 3);
         delete_records(&mut rig, 8)
     });
-    assert_eq!(outcomes, [(Code::PolicyViolation.code(), -1, 3), (0, 8, 8)]);
+    assert_eq!(outcomes, [(Code::PolicyViolation.code(), -1, 3), (0, 8, 3)]);
 }
