@@ -22,6 +22,16 @@ The first three were tried with stock clients, behind a proxy that gave a real K
 Writing an index copies the entry, so at first a topic did that only from its first Kafka client on. Its earlier entries then had a
 million offsets each, [which real clients cannot bear](bugs/kafkas-offsets-were-too-sparse.md). So it is now the default.
 
+That costs the main job nothing that we can measure. These are the servers' microseconds for a message, in three alternating runs of
+`scripts/bench run` on a quiet machine with 32 cores, at `b7a647cf`. All held the gate. Each entry is 11 bytes larger.
+
+| Traffic | Without indices | With them |
+|---|---|---|
+| 100,000 a second from 1,500 sockets | 40.8, 40.4, 41.3 | 46.4, 39.7, 39.2 |
+| 400,000 a second from 16 sockets | 15.6, 14.7, 14.2 | 14.5, 14.6, 14.8 |
+
+The highest rate was not measured, nor were large batches, of which every byte is now copied once more.
+
 ## What the first design got wrong
 
 - **An entry without an index was to have `offset << 20`, and a count that a loss had destroyed was to go on from there.** A salvage
@@ -73,4 +83,5 @@ an index until the record is confirmed too. That costs the first Kafka client of
 ## Finding an index
 
 The search first guesses that no entry is a batch, which is right for most topics of devices. It then interpolates and bisects in turn.
-Among 300 entries of 1 to 90 messages it never took more than 16 reads. A lost entry has no index, so the search reads on to the next.
+Among 300 entries of 1 to 90 messages it never took more than 16 reads. It looks at the first entries of the last three ledgers, and at the first on the disks, before it goes back beyond them.
+A lost entry has no index, so the search reads on to the next.

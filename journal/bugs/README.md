@@ -592,11 +592,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
 - [Kafka's clients stay at a dead gateway](kafkas-clients-stay-at-a-dead-gateway.md)
-- [Kafka's consumer needs the bucket for records that are on the disks](kafkas-tail-needs-the-bucket.md)
+- [Kafka's consumer needed the bucket for records that were on the disks](kafkas-tail-needs-the-bucket.md)
 - [Kafka's offsets repeated after a restore of all disks](offsets-repeated-after-a-restore-of-disks.md)
 - [Kafka's offsets were too sparse for real clients](kafkas-offsets-were-too-sparse.md)
 - [Kafka's reader took every entry for one step and one answer](kafkas-reader-took-an-entry-for-one-step.md)
 - [Kafka's readers kept records that they should have let go](kafkas-readers-kept-what-they-should-not.md)
+- [Kafka's search by time missed a record that was far ahead](a-search-by-time-missed-a-record-far-ahead.md)
 - [Kafka's settings and a topic's retention disagreed](kafkas-settings-and-the-retention-disagreed.md)
 - [KafkaJS could not reset a group](kafkajs-could-not-reset-a-group.md)
 - [KafkaJS loses records when a partition moves](kafkajs-loses-records-when-a-partition-moves.md)
@@ -613,6 +614,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Messages expired by their producer's clock](expired-by-the-producers-clock.md)
 - [Messages were acked for a device that was never sent them](messages-were-acked-for-a-device-unsent.md)
 - [Messages with the very same bytes were taken for each other's resends](twins-were-taken-for-resends.md)
+- [MirrorMaker waits for ever for the partitions of a topic that its producer has made](mirror-maker-waits-for-partitions.md)
 - [Names that hash alike stalled every successor](names-that-hash-alike.md)
 - [New messages were acknowledged and dropped because of their sequence IDs](numbers-dropped-new-messages.md)
 - [No test noticed when the syncs were taken out](no-test-saw-a-missing-sync.md)
@@ -694,6 +696,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Retention cut the last chunked message in two](retention-cut-the-last-shown-message.md)
 - [Retention in a topic that was made again does not wait for an absent device](retention-passed-an-absent-device.md)
 - [Retention left a gap where a chunked message was](retention-left-a-gap-for-a-chunked-message.md)
+- [Sarama could not start with a recent version in its settings](sarama-could-not-start-with-a-version.md)
+- [Sarama skipped its backlog behind a gap in the offsets](sarama-skipped-its-backlog.md)
 - [Seeds that still fail](open-seeds.md)
 - [Setting a topic's age also pinned its namespace's size limit](one-limit-set-the-other.md)
 - [Several compactions filled the disks together, and none could end](compactions-filled-the-disks-together.md)

@@ -12,4 +12,4 @@
 
 **Cost.** Offsets also leap if one node is moved to a new disk while the whole cluster is stopped.
 
-**Test.** `a_copy_at_a_cold_start_begins_an_era_and_the_start_itself_does_not`.
+**Tests.** `a_copy_at_a_cold_start_begins_an_era_and_the_start_itself_does_not`, and `known_issue_no_index_is_used_again_after_a_restore_that_leaves_no_trace`.

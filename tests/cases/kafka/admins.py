@@ -2,7 +2,7 @@
 
 import json
 
-from harness import require, wait_until
+from harness import CONTROL, require, wait_until
 from librdkafka import KafkaError, KafkaException, TopicPartition, confluent_kafka
 from trips import PATIENCE, admin_of, consumer_of, depot, read, send
 
@@ -99,4 +99,15 @@ def deleted_records_leave_the_disks(folder):
         return low == 15 and is_freed and kept == list(range(15, 20)), f"it begins at {low}; {kept} are kept; the bytes and ledgers go from {before} to {stored(), ledgers()}"
 
 
-ALL = (a_topic_is_created_changed_and_deleted, deleted_records_leave_the_disks, a_deleted_topics_offset_stays_void_after_a_rebuild)
+def a_topic_that_a_producer_has_made_grows(folder):
+    """MirrorMaker's producer can ask for a topic before its admin has made it, and the admin then adds the partitions."""
+    with depot(folder) as cluster:
+        client = admin_of(cluster)
+        if CONTROL:
+            require(code_of(client.create_topics([admin.NewTopic("scans", 1)])) is None, "the topic is not made")
+        send(cluster, "scans", [{"value": "scan"}])
+        code = code_of(client.create_partitions([admin.NewPartitions("scans", 3)]))
+        return code is None, f"its growth is answered with the code {code}"
+
+
+ALL = (a_topic_that_a_producer_has_made_grows, a_topic_is_created_changed_and_deleted, deleted_records_leave_the_disks, a_deleted_topics_offset_stays_void_after_a_rebuild)

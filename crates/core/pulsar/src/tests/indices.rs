@@ -336,3 +336,29 @@ fn an_owner_that_can_confirm_nothing_locates_nothing() {
     });
     assert_eq!(reads, [0, 1]);
 }
+
+#[test]
+#[should_panic(expected = "an index is used again")]
+fn known_issue_no_index_is_used_again_after_a_restore_that_leaves_no_trace() {
+    let mut rig = counting();
+    batches(&mut rig, 1, 2);
+    rig.wait(100);
+    let image = rig.log.ledgers.clone();
+    batches(&mut rig, 1, 2);
+    rig.log.ledgers = image;
+    rig.log.recover(rig.now.wall, |_| false);
+    rig.crash();
+    assert!(read(&mut rig, Target::End).1 >= 4, "an index is used again");
+}
+
+#[test]
+#[should_panic(expected = "the search has missed it")]
+fn known_issue_a_feeds_message_is_found_by_a_time_that_is_minutes_ahead() {
+    let feed = format!("{TOPIC}*-partition-0");
+    let mut rig = at_level_2(with_the_usual_topic_in_a_feed());
+    read_in(&mut rig, &feed, Target::First);
+    let now = rig.now.wall.0;
+    rig.fill_with(1, |_, metadata| metadata.publish_time = now + 300_000);
+    let found = read_in(&mut rig, &feed, Target::Time(ledger::WallTime(now + 200_000))).0;
+    assert_eq!(found.len(), 1, "the search has missed it");
+}

@@ -40,7 +40,7 @@ pub fn count(
         .level
         .require(Level::TWO)
         .map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
-    let (open, now) = (cx.log.open_generation(), cx.now.wall);
+    let (open, now) = (cx.log.open_generation(), cx.now.latest());
     let leaps = shard.table.leaps.unwrap_or_else(|| Leaps::first(cx.log.era(), open, false, now));
     note_leaps(shard, leaps, cx.now);
     let origin = |spaced| leaps.origin(spaced, open, now);
@@ -70,11 +70,14 @@ pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
                 return;
             }
             let has_indices = has_indices || salvaged_below > 0;
-            Leaps { salvaged_below, ..Leaps::first(era, cx.log.open_generation(), has_indices, cx.now.wall) }
+            Leaps {
+                salvaged_below,
+                ..Leaps::first(era, cx.log.open_generation(), has_indices, cx.now.latest())
+            }
         }
     };
     if leaps.era != era {
-        leaps.enter(era, table.written_at, cx.now.wall);
+        leaps.enter(era, table.written_at, cx.now.latest());
     }
     note_leaps(shard, leaps, cx.now);
     let counts = shard.table.iter_mut().filter_map(|topic| topic.entries.indices.as_mut());
