@@ -82,6 +82,19 @@ def gateway_needs_etcd(folder):
         return not seen.stalled, f"all brokers serve, and {seen.stalled} of {traffic.topics} topics stand still"
 
 
+def relay_restarts_without_etcd(folder):
+    """etcd is down when a gateway restarts. In the control the gateway is left running."""
+    with behind(folder, "gateway:kernel=false") as site:
+        site.kill("meta")
+        if not CONTROL:
+            stop(site, "gateway-0")
+            site.start("gateway")
+        serves = lambda name: http(site.nodes[name]["ready_url"].replace("/ready", "/serving"))[0] == 200
+        is_back = wait_until(lambda: serves("gateway-0"), 15)
+        require(all(map(serves, site.names("broker"))), "the brokers do not serve")
+        return is_back, f"all brokers serve, and the restarted gateway serves {'them' if is_back else 'nobody'}"
+
+
 def restart_moves_the_ports(folder):
     """Some lanes' addresses hash to one port, and their brokers have joined against the order of the alphabet."""
     brokers, threads = ["10.9.0.11", "10.9.0.40"], 2
@@ -117,6 +130,7 @@ ALL = (
     new_broker_names_its_own_address,
     cut_off_gateway_holds_its_clients,
     gateway_needs_etcd,
+    relay_restarts_without_etcd,
     restart_moves_the_ports,
     kafka_stays_at_a_dead_gateway,
 )

@@ -30,24 +30,30 @@ impl<'a> Brokers<'a> {
         self.0.get(&address).map(|&(id, _)| id)
     }
 
+    /// Without the lanes to which the client has no way yet. Their partitions then count as having no leader.
+    pub fn within_reach(mut self, client: ClientId, sockets: &dyn Sockets) -> Self {
+        self.0.retain(|&lane, _| way_to(lane, client, sockets).is_some());
+        self
+    }
+
     pub fn describe(&self, client: ClientId, sockets: &dyn Sockets) -> Vec<MetadataResponseBroker> {
         let describe = |(address, &(id, rack)): (&LaneAddress, &(BrokerId, Option<&str>))| {
             let broker = MetadataResponseBroker::default().with_node_id(id).with_rack(rack.map(text));
-            let (host, port) = way_to(*address, client, sockets);
-            broker.with_host(host).with_port(port)
+            let (host, port) = way_to(*address, client, sockets)?;
+            Some(broker.with_host(host).with_port(port))
         };
-        self.0.iter().map(describe).collect()
+        self.0.iter().filter_map(describe).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
-/// The host and the port at which this client reaches a lane.
-pub fn way_to(lane: LaneAddress, client: ClientId, sockets: &dyn Sockets) -> (StrBytes, i32) {
-    let other = sockets.way_to(client, &format!("{}:{}", lane.host, lane.port));
-    let other = other
-        .as_ref()
-        .and_then(|it| it.rsplit_once(':'))
-        .and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    let (host, port) = other.unwrap_or((lane.host, lane.port));
+/// The host and the port at which this client reaches a lane, unless its gateway has no port for that yet.
+pub fn way_to(lane: LaneAddress, client: ClientId, sockets: &dyn Sockets) -> Option<(StrBytes, i32)> {
+    let address = sockets.way_to(client, &format!("{}:{}", lane.host, lane.port))?;
+    let (host, port) = address.rsplit_once(':')?;
     // Clients put the brackets around an address of IPv6 themselves.
-    (text(host.trim_matches(['[', ']'])), port.into())
+    Some((text(host.trim_matches(['[', ']'])), port.parse().ok()?))
 }

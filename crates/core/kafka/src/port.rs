@@ -33,9 +33,10 @@ pub trait Sockets {
     /// the client's holder has too many requests open.
     fn administer(&mut self, asker: (ClientId, u64), token: Option<&str>, request: AdminRequest) -> bool;
 
-    /// The `host:port` at which a client reaches the lane whose own is `lane`, if that is another, as behind a gateway.
-    fn way_to(&self, _client: ClientId, _lane: &str) -> Option<String> {
-        None
+    /// The `host:port` at which a client reaches the lane whose own is `lane`, which behind a gateway is another. `None`
+    /// means that it has no way there yet.
+    fn way_to(&self, _client: ClientId, lane: &str) -> Option<String> {
+        Some(lane.into())
     }
 
     /// Counts a connection as one of its token's subject. The error says why that may have no more.

@@ -249,6 +249,7 @@ async fn start(
     let desk = Arc::clone(desk);
     let (mut all_lanes, clock) = (Lanes::new(timeouts), Clock::start());
     client.watch(move |changes| {
+        desk.gateways.observe(&changes);
         // The doors hear first, so that they know every lane that a lookup names.
         doors.iter().for_each(|door| door.tell(changes.clone()));
         let failed = changes.iter().filter_map(|change| all_lanes.observe(change, clock.time())?.broker);

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use control::gateway::{CHECK_EVERY, Health, Introduction, KnownGateways, Welcome};
 use ledger::Incarnation;
+use records::{Change, Role};
 use transport::status::axum::extract::{ConnectInfo, DefaultBodyLimit};
 use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::post;
@@ -31,6 +32,22 @@ impl Gateways {
 
     fn known_mut(&self) -> RwLockWriteGuard<'_, KnownGateways> {
         self.known.write().expect("a panic ends the process")
+    }
+
+    /// Takes what the watch on etcd has seen. Call it before the lanes hear of that, and so can answer a lookup.
+    pub fn observe(self: &Arc<Self>, changes: &[Change]) {
+        for change in changes {
+            let Change::Roster(Role::Gateway, _, Some(address)) = change else { continue };
+            if let Ok(address) = address.parse::<SocketAddr>() {
+                self.known_mut().expect(address.ip());
+                continue;
+            }
+            let (gateways, address) = (Arc::clone(self), address.to_string());
+            tokio::spawn(async move {
+                let found = tokio::net::lookup_host(address).await.into_iter().flatten();
+                found.for_each(|address| gateways.known_mut().expect(address.ip()));
+            });
+        }
     }
 
     /// The route at which gateways introduce themselves.

@@ -78,6 +78,9 @@ async fn serve(config: &Config) -> Result<(), Error> {
     tokio::spawn(probe(client.clone()));
     let (mut checks, mut outcomes) = Checks::new();
     let (mut gateway, clock) = (Gateway::new(config.entrances(), config.lane_ports()?), Clock::start());
+    if let Some(kernel) = &kernel {
+        gateway.inherit(kernel.bequest().await);
+    }
     let mut figures = Figures::default();
     let mut next_look = Instant::now() + kernel::LOOK_EVERY;
     loop {
@@ -98,6 +101,9 @@ async fn serve(config: &Config) -> Result<(), Error> {
         }
         while let Ok(outcome) = outcomes.try_recv() {
             checks.take(outcome, &mut gateway);
+        }
+        if checks.tasks.len() != gateway.brokers().count() {
+            checks.follow(&gateway, config.advertise.as_str());
         }
         if !figures.has_plan && !gateway.has_heard_enough() {
             continue;

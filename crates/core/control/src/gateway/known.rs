@@ -12,6 +12,10 @@ const MISSES_OF_DEATH: u32 = 16;
 /// Its kernel goes on forwarding without it, so it is forgotten only after an hour.
 const MISSES_TO_FORGET: u32 = 4 * 3600;
 
+/// A gateway that is only [expected](KnownGateways::expect) is forgotten after this many. By then it has introduced itself,
+/// or its kernel admits no new caller.
+const MISSES_WHILE_EXPECTED: u32 = 60;
+
 /// Beyond this many, the one that has been silent for longest makes room.
 const GATEWAYS_MAX: usize = 256;
 
@@ -26,6 +30,15 @@ impl KnownGateways {
         if self.0.len() > GATEWAYS_MAX {
             let stillest = self.0.iter().max_by_key(|(_, (_, misses))| *misses).map(|(&address, _)| address);
             self.0.remove(&stillest.expect("there are many"));
+        }
+    }
+
+    /// Takes the address of a gateway that etcd names. Its kernel may forward clients to a broker that has only just
+    /// started. Those are told no address until the gateway has introduced itself, since they may not reach the lanes' own.
+    pub fn expect(&mut self, gateway: IpAddr) {
+        if !gateway.is_loopback() && self.0.len() < GATEWAYS_MAX {
+            let misses = MISSES_TO_FORGET - MISSES_WHILE_EXPECTED;
+            self.0.entry(gateway.to_canonical()).or_insert((Introduction::default(), misses));
         }
     }
 

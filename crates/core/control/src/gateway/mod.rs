@@ -7,7 +7,8 @@
 //!
 //! Ending a connection costs a device its will and a consumer its place, so it needs two signs: the broker has lost its
 //! shards, and it is unwell by the gateway's own checks. It also needs another broker that is well, since clients gain
-//! nothing otherwise, and the fault may be the gateway's. Missed checks are counted and not timed, so a gateway that
+//! nothing otherwise. Only a long silence needs neither: the broker closes its own ends then, and if the gateway is the one
+//! that is cut off, its clients may know another. The end of a broker's lease is no sign while it answers. Missed checks are counted and not timed, so a gateway that
 //! was paused blames nobody.
 
 mod introduction;
@@ -26,6 +27,7 @@ use records::Change;
 
 pub use self::introduction::{Health, Introduction, Welcome};
 pub use self::known::KnownGateways;
+pub use self::ports::Bequest;
 use self::ports::Ports;
 use crate::deserted::Lanes;
 
@@ -61,6 +63,8 @@ pub struct Plan {
     pub kept: BTreeSet<Route>,
     /// The addresses at which a relay names its client by the PROXY protocol.
     pub announced_to: BTreeSet<SocketAddr>,
+    /// What the gateway's next run must [inherit](Gateway::inherit), if connections outlive this one.
+    pub bequest: Bequest,
 }
 
 /// A broker's answer to a check.
@@ -78,9 +82,16 @@ struct Broker {
     /// Its last answer. Only a broker that has answered knows the gateway, and may be sent its clients.
     answer: Option<Answer>,
     misses: u32,
+    /// False once its lease has ended.
+    is_listed: bool,
 }
 
 impl Broker {
+    /// Whether it is worth keeping without a lease. One that has only lost its way to etcd goes on serving its topics.
+    fn may_still_serve(&self) -> bool {
+        self.answer.is_some() && self.misses < MISSES_OF_DEATH && !self.record.leaving
+    }
+
     /// `None` while it is silent.
     fn health(&self) -> Option<Health> {
         Some(self.answer.filter(|_| self.misses < MISSES_OF_SILENCE)?.welcome.health)
@@ -123,11 +134,26 @@ impl Gateway {
             for record in self.lanes.brokers().cloned() {
                 let (answer, misses) =
                     earlier.remove(&record.incarnation).map_or((None, 0), |it| (it.answer, it.misses));
-                self.brokers.insert(record.incarnation, Broker { record, answer, misses });
+                self.brokers.insert(record.incarnation, Broker { record, answer, misses, is_listed: true });
             }
-            let lanes = self.brokers.values().flat_map(Broker::lane_addresses);
-            self.ports.assign(&lanes.map(|(_, address)| address).collect());
+            for (run, broker) in earlier.into_iter().filter(|(_, broker)| broker.may_still_serve()) {
+                let place = |it: &Broker| (it.record.host.clone(), it.record.port);
+                if self.brokers.values().all(|other| place(other) != place(&broker)) {
+                    self.brokers.insert(run, Broker { is_listed: false, ..broker });
+                }
+            }
+            self.assign_ports();
         }
+    }
+
+    /// Has the lanes keep the ports that an earlier run gave them. Call it before the first change is observed.
+    pub fn inherit(&mut self, bequest: Bequest) {
+        self.ports.inherit(bequest);
+    }
+
+    fn assign_ports(&mut self) {
+        let lanes = self.brokers.values().flat_map(Broker::lane_addresses);
+        self.ports.assign(&lanes.map(|(_, address)| address).collect());
     }
 
     /// The brokers that must be checked.
@@ -159,6 +185,10 @@ impl Gateway {
             Some(answer) => (known.answer, known.misses) = (Some(answer), 0),
             None => known.misses = known.misses.saturating_add(1),
         }
+        if !known.is_listed && !known.may_still_serve() {
+            self.brokers.remove(&broker);
+            self.assign_ports();
+        }
     }
 
     /// Whether the first plan may be made. An earlier one would end connections that have outlived a restart of the gateway.
@@ -171,7 +201,7 @@ impl Gateway {
     pub fn plan(&self) -> Plan {
         let best = self.brokers.values().filter_map(Broker::health).max();
         let has_refuge = best >= Some(Health::Serving);
-        let mut plan = Plan::default();
+        let mut plan = Plan { bequest: self.ports.bequest(), ..Plan::default() };
         for broker in self.brokers.values() {
             let Some(Answer { address, welcome }) = broker.answer else { continue };
             let mut add = |port: Option<u16>, onward: Option<u16>, is_offered: bool| {
@@ -187,7 +217,7 @@ impl Gateway {
             let is_chosen = broker.health().is_some() && broker.health() == best;
             let mut has_lane = false;
             for (lane, name) in broker.lane_addresses() {
-                if !(has_refuge && self.is_lost(broker, lane)) {
+                if broker.misses < MISSES_OF_DEATH && !(has_refuge && self.is_lost(broker, lane)) {
                     let onward = Some(broker.record.port + lane);
                     add(self.ports.by_lane().get(&name).copied(), onward, true);
                     add(Some(self.entrances.pulsar), onward, is_chosen);
@@ -209,6 +239,6 @@ impl Gateway {
     fn is_lost(&self, broker: &Broker, lane: u16) -> bool {
         // One that is leaving tells its clients itself, and a reset could overtake that.
         let speaks_for_itself = broker.is_well() || (broker.record.leaving && broker.health().is_some());
-        broker.misses >= MISSES_OF_DEATH || !(speaks_for_itself || self.lanes.has_shard(&broker.record, lane))
+        !(speaks_for_itself || self.lanes.has_shard(&broker.record, lane))
     }
 }

@@ -107,12 +107,14 @@ fn a_leaving_broker_keeps_its_clients_while_it_answers() {
 }
 
 #[test]
-fn without_a_takeover_clients_are_let_go_only_late_and_only_if_another_broker_is_well() {
+fn without_a_takeover_clients_are_let_go_only_late_and_then_even_if_no_broker_is_well() {
     let mut gateway = healthy();
-    miss(&mut gateway, 2, MISSES_OF_DEATH);
+    miss(&mut gateway, 2, MISSES_OF_DEATH - 1);
     miss(&mut gateway, 1, MISSES_OF_DEATH - 1);
     assert_eq!((kept(&gateway, 1), kept(&gateway, 2)), (ALL.into(), ALL.into()));
     miss(&mut gateway, 1, 1);
+    miss(&mut gateway, 2, 1);
+    assert!(gateway.plan().kept.is_empty() && gateway.plan().offered.is_empty());
     answer(&mut gateway, 2, Health::Serving);
     assert_eq!((entrances(&gateway), kept(&gateway, 1)), (2, vec![]));
 }
@@ -136,6 +138,7 @@ fn a_lane_keeps_its_port_and_one_without_gets_the_next_that_is_free() {
     assert_eq!(BTreeSet::from_iter(before.values().copied()), (101..105).collect());
     gateway.observe(&[broker(0, false)], Time(0));
     assert_eq!((gateway.introduction("g").ports, gateway.lanes_without_port()), (before.clone(), 2));
+    miss(&mut gateway, 1, MISSES_OF_DEATH);
     gateway.observe(&[Change::Broker("1".into(), None)], Time(0));
     let after = gateway.introduction("g").ports;
     assert_eq!(
@@ -154,4 +157,42 @@ fn a_broker_names_a_gateways_ports_to_its_clients_alone_even_after_it_has_hung_u
     assert_eq!(known.address_for(mapped, "1:10").as_deref(), Some("g:101"));
     assert_eq!(known.address_for(own, "2:10"), None);
     assert_eq!(known.address_for(other, "1:10").as_deref(), Some("1:10"));
+}
+
+#[test]
+fn a_broker_without_a_lease_is_kept_for_as_long_as_it_answers() {
+    let mut gateway = healthy();
+    let before = gateway.plan();
+    gateway.observe(&["1", "2"].map(|name| Change::Broker(name.into(), None)), Time(0));
+    assert_eq!(gateway.plan(), before);
+    miss(&mut gateway, 1, MISSES_OF_DEATH);
+    assert_eq!((gateway.brokers().count(), gateway.introduction("g").ports.len()), (1, 2));
+}
+
+#[test]
+fn a_new_run_inherits_the_ports_in_whatever_order_the_lanes_came() {
+    let mut first = Gateway::new(ENTRANCES, 101..119);
+    (1..10).rev().for_each(|number| first.observe(&[broker(number, false)], Time(0)));
+    let ports_with = |bequest| {
+        let mut next = Gateway::new(ENTRANCES, 101..119);
+        next.inherit(bequest);
+        next.observe(&Vec::from_iter((1..10).map(|number| broker(number, false))), Time(0));
+        next.introduction("g")
+    };
+    assert_ne!(ports_with(Bequest::new()), first.introduction("g"));
+    assert_eq!(ports_with(first.plan().bequest), first.introduction("g"));
+}
+
+#[test]
+fn a_gateway_that_is_expected_is_told_no_address_until_it_speaks_or_its_rules_have_lapsed() {
+    let (own, mut known) = (IpAddr::from([10, 0, 0, 9]), KnownGateways::default());
+    known.expect(own);
+    (0..50).for_each(|_| drop(known.tick()));
+    assert_eq!(known.address_for(own, "1:10"), None);
+    (0..50).for_each(|_| drop(known.tick()));
+    assert_eq!(known.address_for(own, "1:10").as_deref(), Some("1:10"));
+
+    known.on_introduction(own, Introduction { host: "g".into(), ports: [("1:10".into(), 101)].into() });
+    known.expect(own);
+    assert_eq!(known.address_for(own, "1:10").as_deref(), Some("g:101"));
 }

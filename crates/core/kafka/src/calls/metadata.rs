@@ -243,8 +243,9 @@ impl Call for Metadata {
             return None;
         }
         let may_wait = !cx.is_overdue(&mut self.owner_deadline, OWNER_WAIT.0);
-        let brokers = Brokers::of(cx.lane);
-        let Some(topics) = self.describe(&brokers, may_wait, cx.lane) else {
+        let brokers = Brokers::of(cx.lane).within_reach(session.client, cx.sockets);
+        let awaits_gateway = may_wait && brokers.is_empty();
+        let Some(topics) = self.describe(&brokers, may_wait, cx.lane).filter(|_| !awaits_gateway) else {
             probe::reached("kafka: metadata waits for an owner");
             // A long list takes a while to go through.
             cx.wake_after(OWNER_WAIT.1 * (1 + self.known.len() as u32 / 1000));

@@ -52,9 +52,9 @@ impl FindCoordinator {
         let home = home_of(&key_of(&self.request.key, session).map_err(Fault::from)?);
         if let Some((id, lane)) =
             cx.lane.lane_for(&home).and_then(|lane| Some((Brokers::of(cx.lane).id_of(lane)?, lane)))
+            && let Some((host, port)) = way_to(lane, session.client, cx.sockets)
         {
             let answer = FindCoordinatorResponse::default().with_node_id(id).with_error_message(None);
-            let (host, port) = way_to(lane, session.client, cx.sockets);
             return Poll::Ready(Ok(answer.with_host(host).with_port(port)));
         }
         cx.wake_after(OWNER_WAIT.1);

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::time::Duration;
 
-use control::gateway::{Plan, Route};
+use control::gateway::{Bequest, Plan, Route};
 use futures_util::future::try_join_all;
 
 pub use self::rules::Rules;
@@ -58,6 +58,13 @@ impl Kernel {
         } else {
             None
         })
+    }
+
+    /// The lanes' ports under an earlier run, if its table is there.
+    pub async fn bequest(&self) -> Bequest {
+        Rules::bequest_in(
+            &run("nft", &["--file", "-"], &self.rules.listing_of_lanes()).await.unwrap_or_default(),
+        )
     }
 
     /// Keeps the rules in force. Returns false if somebody has removed them, and the plan must be followed again.

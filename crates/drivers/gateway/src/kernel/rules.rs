@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
 
-use control::gateway::Plan;
+use control::gateway::{Bequest, Plan};
 
 const PREFIX: &str = "ledgerline_";
 /// For so long after a renewal the table admits callers. A gateway that was stopped for good then opens nothing any more.
@@ -29,6 +29,20 @@ impl Rules {
             listen,
             ports: ports.unwrap_or_default().split(',').flat_map(|it| it.trim().parse()).collect(),
         }
+    }
+
+    /// The command that lists what [`Self::bequest_in`] reads.
+    pub fn listing_of_lanes(&self) -> String {
+        format!("list map {} lanes\n", self.table())
+    }
+
+    pub fn bequest_in(listed: &str) -> Bequest {
+        let elements = listed.split_once("elements = {").and_then(|(_, rest)| rest.split('}').next());
+        let parse = |element: &str| {
+            let (port, hash) = element.split_once(": 0x")?;
+            Some((port.trim().parse().ok()?, u32::from_str_radix(hash.trim(), 16).ok()?))
+        };
+        elements.unwrap_or_default().split(',').filter_map(parse).collect()
     }
 
     /// Whether a caller of this address has called the gateway. Containers' and Services' addresses may have the same ports.
@@ -77,10 +91,9 @@ impl Rules {
         // The broker's answers must come back this way, and it knows a gateway's clients by the gateway's address.
         let brokers = plan.offered.values().flatten().filter(|onward| is_forwarded(onward));
         let brokers = BTreeSet::from_iter(brokers.map(|it| format!("{} . {}", it.ip(), it.port())));
-        let brokers = match Vec::from_iter(brokers).join(", ") {
-            none if none.is_empty() => none,
-            some => format!("elements = {{ {some} }}\n"),
-        };
+        let brokers = elements(brokers);
+        // No rule reads this. It is where the next run finds it, for as long as there are connections to keep.
+        let lanes = elements(plan.bequest.iter().map(|(port, hash)| format!("{port} : {hash}")));
         let called = match self.listen.ip() {
             any if any.is_unspecified() => String::new(),
             own => format!("ct original ip daddr {own} "),
@@ -92,10 +105,19 @@ impl Rules {
             "{}table {} {{\n\
              set open {{\ntype inet_proto\ntimeout {OPEN_SECONDS}s\nelements = {{ tcp }}\n}}\n\
              set brokers {{\ntype ipv4_addr . inet_service\n{brokers}}}\n\
+             map lanes {{\ntype inet_service : mark\n{lanes}}}\n\
              chain arrivals {{\ntype nat hook prerouting priority dstnat\n{arrivals}}}\n\
              chain departures {{\ntype nat hook postrouting priority srcnat\n{departures}\n}}\n}}\n",
             self.removal(),
             self.table()
         )
+    }
+}
+
+/// The line that fills a set or a map. An empty one must have none.
+fn elements(all: impl IntoIterator<Item = String>) -> String {
+    match Vec::from_iter(all).join(", ") {
+        none if none.is_empty() => none,
+        some => format!("elements = {{ {some} }}\n"),
     }
 }

@@ -515,12 +515,15 @@ impl Nodes {
     ///
     /// Every rack counts as if it were the nearest, or a lane whose own region has lost its storage would pass for slow.
     pub fn shortest_trip(&self, now: Time) -> Duration {
-        let nearest = self.by_name.values().min_by_key(|node| node.vitals.distance);
+        // A node that this lane has never reached, such as a forgotten one, has no distance, and is not near for that.
+        let measured = self.by_name.values().filter(|node| !node.vitals.distance.is_zero());
+        let nearest = measured.min_by_key(|node| node.vitals.distance);
         let trip = |(_, node): (_, &Node)| {
             let is_apart = |it: &&Node| it.record.rack != node.record.rack;
             let nearest =
                 nearest.filter(is_apart).filter(|_| !probe::planted(probe::Bug::DistanceIsSlowness));
-            let further = nearest.map_or(Duration::ZERO, |it| node.vitals.distance - it.vitals.distance);
+            let further =
+                nearest.map_or(Duration::ZERO, |it| node.vitals.distance.saturating_sub(it.vitals.distance));
             Some(node.vitals.fresh_trip(now)?.saturating_sub(further))
         };
         self.linked().filter_map(trip).min().unwrap_or_default()

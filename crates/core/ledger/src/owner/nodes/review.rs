@@ -145,3 +145,33 @@ impl Nodes {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Welcome;
+    use crate::{Seat, StorageRecord, StorageState};
+
+    #[test]
+    fn a_node_that_was_never_reached_does_not_pass_a_slow_link_off_as_distance() {
+        let (mut nodes, trip) = (Nodes::default(), Duration::from_millis(150));
+        for (name, state) in [("forgotten", StorageState::Lost), ("running", StorageState::Active)] {
+            let (address, http_port, disk, incarnation, pledge, standing) = Default::default();
+            let rack = Some(name.into());
+            let record =
+                StorageRecord { address, http_port, disk, incarnation, rack, pledge, standing, state };
+            nodes.set_record(name.into(), Some(record));
+        }
+        let seat = Seat { node: "running".into(), disk: Default::default(), incarnation: Default::default() };
+        nodes.welcomed(Welcome { seat, status: Default::default() });
+        let mut now = Time(0);
+        for _ in 0..2 {
+            let vitals = &mut nodes.by_name.get_mut("running").unwrap().vitals;
+            vitals.on_ping(now);
+            now = now + trip;
+            vitals.on_pong(Duration::ZERO, now);
+        }
+        nodes.review_racks(now);
+        assert_eq!(nodes.shortest_trip(now), trip);
+    }
+}
