@@ -9,8 +9,13 @@ from world import Lines, Spread
 def forgotten_node_hides_a_slow_broker(folder):
     """A broker starts behind a link that adds 150 ms, in a cluster that has once forgotten a storage node. It must stand aside."""
     Lines([150, 0, 0])
-    shape = {"meta": (0,), "storage": (0,) * 6, "broker": (0, 0, 1), "threads": 1, "shards": 12}
+    shape = {"meta": (0,), "storage": (0,) * 6, "broker": (0, 0, 1), "threads": 1, "shards": 12, "racks": 1}
     with Spread(folder / "cluster", "storage:journal_bytes=33554432", **shape) as cluster:
+        # One address stands for the machines of three racks, which `cluster init` would refuse.
+        for names in cluster.names("storage"), cluster.names("broker"):
+            for number, name in enumerate(names):
+                with open(cluster.folder / name / "config.toml", "a") as config:
+                    config.write(f'rack = "rack-{number % 3}"\n')
         cluster.up("meta", "storage", "broker-0", "broker-1")
         if not CONTROL:
             cluster.kill("storage-5")

@@ -36,7 +36,7 @@ class Sites:
         self.lines, self.bucket, shape = lines, bucket, {"shards": 32, "mqtt-port": trucks.MQTT_PORT} | shape
         setting = f"broker:bucket={bucket.url}"
         self.old = Spread(folder / "old", setting, "broker:far_rack=rack-2", storage=(0, 1, 2) * 2, broker=HOME, **shape)
-        self.new = Spread(folder / "new", setting, port=8000, meta=(FAR,), storage=(FAR,) * 3, broker=(FAR,), **shape)
+        self.new = Spread(folder / "new", setting, port=8000, meta=(FAR,), storage=(FAR,) * 3, broker=(FAR,), racks=1, **shape)
 
     def age(self):
         """The least age of the newest far point that a broker exports."""
