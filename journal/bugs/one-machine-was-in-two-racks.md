@@ -10,6 +10,6 @@
 
 **What is left.** Placement itself knows only racks. Nodes that are set up by hand on one machine, with no racks at all, can still have both synced copies of a message, as the manual says under "A second disk". Taking the host for a rack would put every such cluster under the racks' limit without being asked.
 
-**Cost.** None at run time. A test that puts several racks on one address that is not loopback must set `rack` itself.
+**Cost.** None at run time. A test that puts several racks on one address that is not loopback must set `rack` itself. The standby of the cases about two regions is on one machine, and now has no racks, as in the manual.
 
 **Tests.** `all_nodes_of_a_machine_are_in_one_rack` and `the_file_names_the_racks_and_a_new_machine_must_have_one`.
