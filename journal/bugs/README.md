@@ -283,6 +283,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A recovered entry outlived its time to live by two tolerances](two-tolerances-added-up.md)
 - [A refusal crossed a repeated subscribe](refusal-crossed-a-repeat.md)
 - [A refusal over HTTP hid a stored message](a-refusal-over-http-hid-a-stored-message.md)
+- [A refusal right behind the `CONNECT` was not sent](an-early-refusal-was-not-sent.md)
 - [A refused resend of Kafka's hid the next record](a-refused-resend-hid-the-next-record.md)
 - [A refused schema destroyed another topic's deleted versions](a-refused-schema-cost-deleted-versions.md)
 - [A refused subscription still created its topic](a-refused-subscription-created-its-topic.md)
@@ -335,6 +336,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A second damaged entry beside the first was not reported](spreading-damage-was-not-reported.md)
 - [A second upload dropped what restore points needed](a-second-upload-dropped-trimmed-ledgers.md)
 - [A second `cluster init` turned security off, and moved running nodes](growing-a-cluster-turned-security-off.md)
+- [A second `SUBSCRIBE` got no retained message](a-second-subscribe-got-no-retained-message.md)
 - [A seek by time in a feed also brings messages that were published earlier](a-feeds-seek-goes-by-the-brokers-time.md)
 - [A seek by time skipped messages when producers' clocks disagreed](seek-misled-by-a-slow-clock.md)
 - [A seek to a table's last row skipped it](a-seek-skipped-a-tables-last-row.md)

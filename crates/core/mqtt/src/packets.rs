@@ -14,6 +14,7 @@ const HEAD_BYTES_MAX: usize = 128 << 10;
 
 const PUBLISH: u8 = 3;
 const PUBCOMP: u8 = 7;
+const PINGREQ: u8 = 12;
 const DISCONNECT: u8 = 14;
 const SUBSCRIPTION_IDENTIFIER: u8 = 0x0B;
 
@@ -51,6 +52,10 @@ impl Frame {
 
     pub(crate) fn is_disconnect(&self) -> bool {
         matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == DISCONNECT)
+    }
+
+    pub fn is_ping(&self) -> bool {
+        matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == PINGREQ)
     }
 
     /// Whether it is a `DISCONNECT` that cancels the will. Its reason is then zero, or left out.

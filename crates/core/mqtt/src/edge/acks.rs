@@ -22,8 +22,6 @@ pub struct UnsavedAcks {
     /// so each below that index is acked too, unless it is in flight.
     entries: SmallMap<(Source, u64), (u32, Time)>,
     asks_at: Time,
-    /// The offset after the last entry of its own subscription that the device has been sent at level 1.
-    pub sent_end: u64,
 }
 
 impl UnsavedAcks {

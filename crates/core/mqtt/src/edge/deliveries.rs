@@ -5,6 +5,7 @@
 //! until the device has answered, and that answer goes to no topic.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 
 use budget::{Account, Charge};
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use topics::devices::{Answer, Offer, Parcel, Place, Source};
 use topics::{DropReason, SmallMap};
 
 use super::ids::{LinkIndex, LinkSet, Origin};
-use super::link::{Ahead, Stage, Subscriber};
+use super::link::{Ahead, Stage};
 use super::links::Links;
 use super::socket::Cx;
 use crate::entries::contents_of;
@@ -71,7 +72,7 @@ enum Step {
     /// With whether the device has refused it, and so has freed its packet ID already.
     Received(Place, bool),
     Releasing,
-    /// It was sent at level 1, before a rewind, or before its topic's offsets may have been given to other messages.
+    /// It was sent at level 1, before a seek, or before its topic's offsets may have been given to other messages.
     Outdated,
 }
 
@@ -180,9 +181,11 @@ impl Deliveries {
             Parcel::Offer(offer) => {
                 let ahead = links[index].run().map(|run| std::mem::take(&mut run.ahead)).unwrap_or_default();
                 let id = packet_id(index, &offer, links);
-                self.note_rewind(origin, (&offer, id), links);
                 let known = id.and_then(|id| self.in_flight.get(&id.value()));
-                let is_acked = offer.level == 1 && links[index].as_subscriber().acks.covers(offer.place);
+                // A retained message that is owed anew has its earlier place.
+                let is_anew = offer.place.source == Source::Retained && !offer.may_repeat;
+                let is_acked =
+                    offer.level == 1 && !is_anew && links[index].as_subscriber().acks.covers(offer.place);
                 let is_own = |own: Origin| {
                     own == origin || (own.index == index && probe::planted(Bug::DeliveryKnownByIndex))
                 };
@@ -220,45 +223,25 @@ impl Deliveries {
                     run.finished_at = Some(serial);
                 }
             }
-            Parcel::Skips(skips) => self.note_skips(origin, skips, links),
-        }
-    }
-
-    /// A run that begins with a message whose ack was saved shows that an operator has rewound the subscription. All that follows
-    /// must then come again, or the replay would lack what was under way.
-    fn note_rewind(&mut self, origin: Origin, (offer, id): (&Offer, Option<Pid>), links: &mut Links) {
-        let Subscriber { run: Some(run), acks, .. } = links[origin.index].as_subscriber() else { return };
-        if (offer.level, offer.place.source) != (1, Source::Own)
-            || std::mem::replace(&mut run.has_offered, true)
-        {
-            return;
-        }
-        let is_in_flight =
-            id.and_then(|id| self.in_flight.get(&id.value())) == Some(&(origin, Step::Sent(offer.place)));
-        // The last entry that was sent may be a batch whose rest is still to come.
-        if offer.place.offset + 1 < acks.sent_end && !is_in_flight && !acks.covers(offer.place) {
-            probe::reached("devices: an edge sees a rewind");
-            acks.forget(Source::Own);
-            acks.sent_end = 0;
-            self.outdate(origin, |place| place.source == Source::Own);
-        }
-    }
-
-    fn outdate(&mut self, origin: Origin, is_outdated: impl Fn(Place) -> bool) {
-        for (&id, (own, step)) in self.in_flight.iter_mut() {
-            if id < LEVEL_2 && *own == origin && matches!(*step, Step::Sent(place) if is_outdated(place)) {
-                *step = Step::Outdated;
+            Parcel::Skips(skips) => {
+                if replace(&mut links[index].as_subscriber().skips, skips) != skips {
+                    self.start_afresh(origin, links);
+                }
+            }
+            Parcel::Seeks(seeks) => {
+                if replace(&mut links[index].as_subscriber().seeks, seeks) != seeks {
+                    self.start_afresh(origin, links);
+                }
             }
         }
     }
 
-    /// After a skip, a place may name another message. At level 2 the topic deals with that, by its own record of the packet IDs.
-    fn note_skips(&mut self, origin: Origin, skips: u64, links: &mut Links) {
-        let subscriber = links[origin.index].as_subscriber();
-        if std::mem::replace(&mut subscriber.skips, skips) != skips {
-            subscriber.acks = Default::default();
-            self.outdate(origin, |_| true);
-        }
+    /// No offer that follows at level 1 is a repeat: after a skip its place may name another message, and after a seek the
+    /// operator wants it again. At level 2 the topic deals with both, by its own record of the packet IDs.
+    fn start_afresh(&mut self, origin: Origin, links: &mut Links) {
+        links[origin.index].as_subscriber().acks = Default::default();
+        let own = self.in_flight.iter_mut().filter(|(id, (own, _))| **id < LEVEL_2 && *own == origin);
+        own.for_each(|(_, (_, step))| *step = Step::Outdated);
     }
 
     /// Releases the orphans that the device has received at level 2, since no topic will.
@@ -333,9 +316,6 @@ impl Deliveries {
             }
             let (_, offer, ahead) = self.unsent.pop_front().expect("it has just been seen");
             let bytes = bytes_of(&offer, &ahead.slices);
-            if (offer.level, offer.place.source) == (1, Source::Own) && cx.lane.level() >= Level::TWO {
-                links[index].as_subscriber().acks.sent_end = offer.place.offset + 1;
-            }
             match self.write(index, (&offer, ahead), contents, pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
                     _ = self.in_flight.insert(pid.value(), (links.origin(index), Step::Sent(offer.place)))

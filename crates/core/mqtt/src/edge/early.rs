@@ -1,4 +1,4 @@
-//! What a device has sent behind its `CONNECT`, without waiting for the answer.
+//! What a device has sent behind its `CONNECT`, or behind a `SUBSCRIBE` that waits for places, without waiting for the answer.
 
 use std::collections::VecDeque;
 

@@ -122,6 +122,8 @@ pub struct Subscriber {
     pub acks: UnsavedAcks,
     /// See [`Parcel::Skips`](topics::devices::Parcel::Skips).
     pub skips: u64,
+    /// See [`Parcel::Seeks`](topics::devices::Parcel::Seeks).
+    pub seeks: u64,
 }
 
 impl Subscriber {
@@ -141,8 +143,6 @@ pub struct Run {
     pub number: u64,
     /// Whether it takes the place of one that has failed.
     is_restart: bool,
-    /// Whether it has offered a message of the guest's own subscription at level 1.
-    pub has_offered: bool,
     /// See [`Parcel::Finished`](topics::devices::Parcel::Finished).
     pub finished_at: Option<u64>,
     /// Until when a packet may wait for that, and whether it may now.
@@ -187,8 +187,8 @@ impl Run {
 const RESTART_AFTER: Duration = Duration::from_millis(50);
 /// No question is repeated less often, so it asks at once when it has its next place.
 const ASIDE: Duration = Duration::from_secs(1);
-/// A packet waits this long for the last deliveries at level 2 of a topic whose place it needs. The device's answers to those
-/// may lie behind that packet.
+/// A packet waits this long for the last deliveries at level 2 of a topic whose place it needs. The device may never
+/// answer those.
 const FINISHING_MAX: Duration = Duration::from_secs(10);
 /// See [`Link::may_make_room`].
 pub const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
@@ -388,7 +388,6 @@ impl Link {
         *run = Some(Run {
             number: *runs,
             is_restart: run.is_some(),
-            has_offered: false,
             finished_at: None,
             finishes_by: lane.now().time + FINISHING_MAX,
             may_finish: lane.level() >= Level::TWO,
@@ -550,7 +549,7 @@ impl Link {
             if self.guest.replace(guest) != Some(guest)
                 && let Some(subscriber) = &mut self.subscriber
             {
-                subscriber.last_made = 0;
+                (subscriber.last_made, subscriber.seeks) = (0, 0);
                 subscriber.acks = UnsavedAcks::default();
             }
             self.predecessor = None;

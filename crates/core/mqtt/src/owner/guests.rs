@@ -131,17 +131,17 @@ impl Host<'_> {
     }
 
     /// Makes a change, unless it is a repeat. First it puts back those filters of the home's `copy` that the guest lacks.
-    /// There is a copy once the session has had any here.
+    /// There is a copy once the session has had any here. Returns the offsets of the retained messages that the change asks for.
     pub fn change(
         self,
         number: u64,
         (copy, change): (Option<Vec<Filter>>, Change),
         lane: &mut Lane,
         out: &mut impl Protocol,
-    ) -> Result<(), String> {
+    ) -> Result<Vec<u64>, String> {
         let store = &mut self.store(lane);
         let Some(guest) = store.guest(number).filter(|guest| guest.changes < change.serial) else {
-            return Ok(());
+            return Ok(Vec::new());
         };
         let is_lost = |filter: &Filter| guest.filters.iter().all(|(own, _)| own.text != filter.text);
         let is_forgotten = copy.is_some() && !guest.has_subscribed;
@@ -169,7 +169,7 @@ impl Host<'_> {
         (change, from): (Change, Beginning),
         lane: &mut Lane,
         out: &mut impl Protocol,
-    ) -> Result<(), String> {
+    ) -> Result<Vec<u64>, String> {
         let store = &mut self.store(lane);
         let Guest { name, filters, .. } = store.guest(number).expect("it has just been found");
         let (had, mut filters, mut owed) = (subscriptions_of(name, filters), filters.clone(), Vec::new());
@@ -238,10 +238,10 @@ impl Host<'_> {
         if !owed.is_empty() {
             owed.sort_unstable();
             owed.dedup();
-            store.change_guest(number, GuestRecord::Owed(owed));
+            store.change_guest(number, GuestRecord::Owed(owed.clone()));
         }
         self.close_unused(had.into_iter().filter(|name| !needed.contains(name)).collect(), lane, out);
-        Ok(())
+        Ok(owed)
     }
 }
 

@@ -332,7 +332,10 @@ impl Owner {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        let news = TopicNews::Changed(change.serial, host.change(number, (copy, change), lane, out).err());
+        let serial = change.serial;
+        let outcome = host.change(number, (copy, change), lane, out);
+        let news =
+            TopicNews::Changed(serial, outcome.map(|owed| self.outlets.owe_again(number, &owed)).err());
         self.outlets.fit_taps(number, &mut self.client, lane, out);
         host.store(lane).post_when_durable(asker.answer(host.1, news));
     }

@@ -117,6 +117,13 @@ impl Outlets {
         }
     }
 
+    /// See [`Outlet::owe_again`].
+    pub fn owe_again(&mut self, guest: u64, offsets: &[u64]) {
+        if let Some((_, outlet)) = self.by_guest.get_mut(&guest) {
+            outlet.owe_again(offsets);
+        }
+    }
+
     /// Returns whether the guest has the run with this key.
     pub fn on_answers(
         &mut self,

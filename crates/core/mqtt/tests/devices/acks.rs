@@ -7,6 +7,8 @@ use topics::devices::{Edge, EdgeNews, Segment, TopicNews};
 use super::deletions::operate;
 use super::*;
 
+const SHARE: &str = "$share/all/orders";
+
 /// A screen that has been sent one order, and those packets.
 fn screen_with_an_order(filter: &str, order: v5::Publish) -> (Rig, ClientId, Vec<Packet>) {
     with_a_screen(Rig::new(Tuning::default()), filter, order)
@@ -42,7 +44,7 @@ fn count_repeats(rig: Rig, filter: &str) -> usize {
 #[test]
 fn an_ack_that_is_lost_with_its_run_brings_no_message_again() {
     let count = |filter| count_repeats(Rig::new(Tuning::default()), filter);
-    assert_eq!(["orders", "$share/all/orders"].map(count), [0, 0]);
+    assert_eq!(["orders", SHARE].map(count), [0, 0]);
     probe::plant(Some(probe::Bug::EdgeForgetsAcks));
     assert_eq!(count("orders"), 1);
 }
@@ -64,12 +66,14 @@ fn an_acked_message_comes_again_if_an_operator_rewinds_its_subscription() {
 
 #[test]
 fn a_replay_lacks_none_of_the_messages_that_were_under_way_at_the_rewind() {
-    for is_acked_at_once in [true, false] {
-        let (mut rig, screen, first) = screen_with_an_order("orders", message(1, "orders", 1));
+    for (name, filter, is_acked_at_once) in
+        [("mqtt:screen", "orders", true), ("mqtt:screen", "orders", false), (SHARE, SHARE, true)]
+    {
+        let (mut rig, screen, first) = screen_with_an_order(filter, message(1, "orders", 1));
         exchange(&mut rig, screen, acks(&first));
         (2..4).for_each(|bytes| send(&mut rig, message(1, "orders", bytes)));
         let under_way = exchange(&mut rig, screen, Vec::new());
-        operate(&mut rig, Verb::SeekTime { name: "mqtt:screen".into(), time: WallTime(0) });
+        operate(&mut rig, Verb::SeekTime { name: name.into(), time: WallTime(0) });
         let mut replay = if is_acked_at_once { Vec::new() } else { exchange(&mut rig, screen, Vec::new()) };
         replay.extend(converse(&mut rig, screen, [acks(&under_way), acks(&replay)].concat()));
         assert_eq!(Vec::from_iter(payloads(&replay).into_iter().map(<[u8]>::len)), [1, 2, 3]);
@@ -85,6 +89,19 @@ fn a_retained_message_that_has_just_been_acked_comes_again_for_a_new_subscribe()
         let sent = exchange(&mut rig, screen, [bytes, subscription("orders")].concat());
         assert_eq!(payloads(&sent).len(), 1);
         bytes = acks(&sent);
+    }
+}
+
+#[test]
+fn a_retained_message_that_is_in_flight_comes_again_for_a_new_subscribe() {
+    let levels = [QosPid::Level1(Pid::default()), QosPid::Level2(Pid::default())];
+    for (qos_pid, before) in
+        levels.into_iter().flat_map(|id| [(id, Vec::new()), (id, unsubscription("orders"))])
+    {
+        let order = v5::Publish { retain: true, qos_pid, ..message(1, "orders", 1) };
+        let (mut rig, screen, sent) = screen_with_an_order("orders", order);
+        let later = converse(&mut rig, screen, [before, subscription("orders"), acks(&sent)].concat());
+        assert_eq!(payloads(&later).len(), 1, "{qos_pid:?}");
     }
 }
 

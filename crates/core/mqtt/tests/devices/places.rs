@@ -194,6 +194,26 @@ fn a_page_of_filters_waits_for_the_places_of_a_page_that_is_still_being_delivere
 }
 
 #[test]
+fn a_subscribe_that_waits_for_a_place_sees_the_acks_behind_later_ones() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 3600);
+    exchange(&mut rig, screen, open_page(0..64, QoS::Level2));
+    send_orders(&mut rig, 0..3, QosPid::Level2);
+    let unacked = exchange(&mut rig, screen, close_page(0..3));
+    let subscribes = (64..67).flat_map(|truck| open_page(truck..truck + 1, QoS::Level2));
+    assert_eq!(count_granted(&converse(&mut rig, screen, subscribes.chain(acks(&unacked)).collect())), 3);
+}
+
+#[test]
+fn a_refused_filter_right_behind_the_connect_is_answered() {
+    let mut rig = depot();
+    let truck = rig.open_device();
+    let answers =
+        exchange(&mut rig, truck, [encode(v5::Connect::new("truck".into(), 0)), subscription("#")].concat());
+    assert!(matches!(answers[..], [Packet::Connack(_), Packet::Suback(_)]), "{answers:?}");
+}
+
+#[test]
 fn a_filter_is_refused_in_the_end_if_its_device_never_finishes_the_delivery_that_has_the_place() {
     let mut rig = depot();
     let screen = connected(&mut rig, "screen", 3600);

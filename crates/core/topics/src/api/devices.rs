@@ -403,6 +403,8 @@ pub enum Parcel {
     Finished(u64),
     /// The run's [`History::skips`], unless there are none. After a skip, an offset may name another message than before.
     Skips(u64),
+    /// How often seeks have moved the guest's subscriptions, unless none has. After one, acked messages are to come again.
+    Seeks(u64),
 }
 
 impl Parcel {
@@ -410,7 +412,11 @@ impl Parcel {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Offer(offer) => offer.name.len() + offer.entry.len(),
-            Self::Release(_) | Self::ReleaseAllBut(_) | Self::Finished(_) | Self::Skips(_) => 0,
+            Self::Release(_)
+            | Self::ReleaseAllBut(_)
+            | Self::Finished(_)
+            | Self::Skips(_)
+            | Self::Seeks(_) => 0,
             Self::Slice(slice) => slice.len(),
             Self::Tags(tags) => size_of_val(&tags[..]),
         }

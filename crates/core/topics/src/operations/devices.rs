@@ -18,7 +18,7 @@ use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
 use crate::shard::Shard;
-use crate::shared::{Budgets, Context, Demand, Shared};
+use crate::shared::{Budgets, Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{DeviceRecord, GuestRecord, Record};
 use crate::topic::Topic;
 
@@ -376,6 +376,19 @@ pub fn note_cut(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Contex
     let mut store = DeviceStore::new(shard, ledger, cx.shared, cx.now);
     for guest in readers {
         store.change_guest(guest, GuestRecord::Cut(name.into(), store.stable_end()));
+    }
+}
+
+/// A seek has moved a subscription. Its devices' edges must not take what comes again for the repeats of a takeover.
+pub fn note_seek(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
+    if shard.table[key.ledger].devices.is_none() || cx.shared.level < Level::TWO {
+        return;
+    }
+    let name = shard.table.subscription(key).0.name.clone();
+    let mut store = DeviceStore::new(shard, key.ledger, cx.shared, cx.now);
+    for number in store.devices().readers_of(&name) {
+        let seeks = store.guest(number).map_or(0, |guest| guest.seeks);
+        store.change_guest(number, GuestRecord::Seeks(seeks + 1));
     }
 }
 

@@ -394,6 +394,7 @@ fn move_knowingly(
     if is_durable {
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
         shard.writer.touch(key.ledger, cx.now);
+        super::devices::note_seek(shard, key, cx);
     }
     latest::pass(shard, key, &gaps, cx.now);
     // Whatever lies before the log has been moved up to its start.

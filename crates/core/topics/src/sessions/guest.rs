@@ -51,6 +51,8 @@ pub struct Guest {
     pub home_history: Option<History>,
     /// See [`GuestRecord::Searched`].
     pub searched: Option<History>,
+    /// See [`GuestRecord::Seeks`].
+    pub seeks: u64,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
 }
@@ -128,6 +130,7 @@ impl Guest {
             GuestRecord::History(history) => self.history = Some(history),
             GuestRecord::HomeHistory(history) => self.home_history = Some(history),
             GuestRecord::Searched(history) => self.searched = Some(history),
+            GuestRecord::Seeks(count) => self.seeks = count,
             GuestRecord::Released(id) => _ = self.held.remove(&id),
             GuestRecord::Filters(changes, filters) => {
                 self.changes = changes;
@@ -166,6 +169,7 @@ impl Guest {
             self.history.map(GuestRecord::History),
             self.home_history.map(GuestRecord::HomeHistory),
             self.searched.map(GuestRecord::Searched),
+            (self.seeks > 0).then_some(GuestRecord::Seeks(self.seeks)),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
             self.has_subscribed.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),

@@ -135,6 +135,8 @@ pub enum GuestRecord {
     HomeHistory(History),
     /// Under this history, the IDs that it held at level 1 were given their digests, unless their messages were gone.
     Searched(History),
+    /// Its subscriptions have been moved so often by seeks.
+    Seeks(u64),
 }
 
 /// A guest's entry that may never have been acknowledged.

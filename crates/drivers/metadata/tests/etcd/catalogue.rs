@@ -153,6 +153,29 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
 }
 
 #[tokio::test]
+async fn a_fleet_s_uploads_are_bounded_and_take_nothing_from_another_namespace_s_subject() {
+    let members = Members::start(1).await;
+    let service = broker(&members, Limits::default()).await;
+    let (fleet, other) = (service.share("slow/fleet"), service.share(NAMESPACE));
+    let (mut turns, mut uploads) = (Vec::new(), Vec::new());
+    for truck in 0..600 {
+        turns.push(fleet.enter_as(&format!("truck-{truck}"), Work::Publish).await);
+        uploads
+            .extend(timeout(Duration::ZERO, unconstrained(fleet.begin_upload(Work::Publish, 2 << 20))).await);
+    }
+    assert!((20..=24).contains(&uploads.len()), "{} uploads are under way", uploads.len());
+    let mut own = Vec::new();
+    while let Ok(turn) =
+        timeout(Duration::ZERO, unconstrained(other.enter_as("billing", Work::SmallPublish))).await
+    {
+        let upload =
+            timeout(Duration::ZERO, unconstrained(other.begin_upload(Work::SmallPublish, 16 << 10))).await;
+        own.push((turn, upload.expect("the fleet has left room")));
+    }
+    assert_eq!(own.len(), 144);
+}
+
+#[tokio::test]
 async fn a_long_list_keeps_its_room_until_it_is_taken_and_holds_up_no_other_namespace() {
     let members = Members::start(1).await;
     let service = broker(&members, Limits { work_bytes: 1, ..Limits::default() }).await;

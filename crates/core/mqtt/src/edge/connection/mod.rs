@@ -41,7 +41,7 @@ pub struct Connection {
     publishing: Publishing,
     deliveries: Deliveries,
     pending: Option<Box<Pending>>,
-    /// A `SUBSCRIBE` that waits for places. Only the device's acks are read meanwhile, since those may free them.
+    /// A `SUBSCRIBE` that waits for places. Only the device's acks and pings are acted on meanwhile, since acks may free them.
     unplaced: Option<Box<(Subscribe, Demand)>>,
     /// When it next tries to put back the filters that a topic has refused, and how often it has.
     restore_at: Time,
@@ -154,6 +154,10 @@ impl Connection {
         if self.is_before_ticket() {
             return self.publishing.is_full() || self.early.as_ref().is_some_and(|early| early.is_full());
         }
+        if self.unplaced.is_some() {
+            return self.is_unready_for(Work::Ack)
+                || (work != Work::Ack && self.early.as_ref().is_some_and(|early| early.is_full()));
+        }
         self.early.is_some() || self.is_unready_for(work)
     }
 
@@ -239,6 +243,7 @@ impl Connection {
             early.is_closed = true;
             return;
         }
+        self.unplaced = None;
         let has_goodbye = self.early.take().is_some_and(|early| early.cancels_will());
         // Even without a CONNACK it may have the session, and its will has then replaced an earlier one.
         let unclean = Farewell { wants_will: !(self.is_will_revoked || has_goodbye), expiry_seconds: None };
@@ -334,6 +339,7 @@ impl Connection {
         matches!(self.phase, Phase::Open)
             && self.early.is_none()
             && self.unplaced.is_none()
+            && self.pending.is_none()
             && !self.deliveries.has_unsent()
             && self.links.all.iter().all(|link| link.is_at_rest(now))
     }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use lane::traffic::Work;
+
 use super::{Connection, End, Phase};
 use crate::edge::early::Early;
 use crate::edge::handshake::id_for;
@@ -19,9 +21,12 @@ const FRESH_MAX: Duration = Duration::from_secs(1);
 
 impl Connection {
     pub fn on_frame(&mut self, frame: &Frame, cx: &mut Cx) -> Result<(), End> {
-        if !self.is_before_ticket() {
+        // The acks that free a place may lie behind other packets.
+        let is_put_off = self.unplaced.is_some() && frame.work() != Work::Ack && !frame.is_ping();
+        if !(self.is_before_ticket() || is_put_off) {
             return self.act_on(frame, cx);
         }
+        self.heard_at = cx.lane.now().time;
         let [_, elastic] = cx.lane.device_accounts(&self.links.me.session.namespace);
         self.early.get_or_insert_with(|| Box::new(Early::new(elastic.charge(0)))).push(frame.clone());
         Ok(())

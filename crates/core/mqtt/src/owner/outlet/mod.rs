@@ -74,6 +74,8 @@ pub struct Outlet {
     pub asker: Asker,
     guest: u64,
     pub epoch: u64,
+    /// The guest's count of seeks, which its edge has been told. It ends with the next.
+    seeks: u64,
     pub run: u64,
     receive_max: u16,
     pub key: u64,
@@ -112,6 +114,8 @@ struct Offered {
     number: Option<u16>,
     /// Whether an earlier run has given it that number.
     is_inherited: bool,
+    /// Whether it is a retained message that a later `SUBSCRIBE` has asked for again.
+    is_owed_again: bool,
     /// The tap that it was drawn from. A later one on the same subscription draws it anew, and keeps its own count.
     tap: Option<Attachment>,
 }
@@ -153,6 +157,9 @@ impl Outlet {
         {
             saves.push(Parcel::Skips(skips));
         }
+        if guest.seeks > 0 {
+            saves.push(Parcel::Seeks(guest.seeks));
+        }
         let mut unsettled = BTreeMap::new();
         for (&number, &handing) in &guest.handing {
             if let Handing::Offered(place) = handing {
@@ -165,6 +172,7 @@ impl Outlet {
         Self {
             namer: Namer::new(&topic, levels),
             epoch: guest.epoch,
+            seeks: guest.seeks,
             heard_at: store.now().time,
             began_at: store.end(),
             owed_before: guest.owed.clone(),
@@ -254,7 +262,7 @@ impl Outlet {
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
                 Answer::Taken(place) | Answer::Dropped(place, _) => {
-                    let Some(Offered { bytes, level, mut number, is_inherited, tap }) =
+                    let Some(Offered { bytes, level, mut number, is_inherited, is_owed_again, tap }) =
                         self.offered.remove(&place)
                     else {
                         continue;
@@ -272,6 +280,9 @@ impl Outlet {
                         }
                     }
                     self.finish((place, tap), number, lane, out)?;
+                    if is_owed_again {
+                        self.store(lane)?.change_guest(self.guest, GuestRecord::Owed(vec![place.offset]));
+                    }
                 }
                 Answer::Freed(bytes) => self.at_edge = self.at_edge.saturating_sub(bytes as usize),
                 Answer::Released(number) if self.awaited_release == Some(number) => {
@@ -422,7 +433,7 @@ impl Outlet {
     /// Offers the next message, or passes over it.
     fn offer_next(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<Look, Broken> {
         let store = self.store(lane)?;
-        let guest = store.guest(self.guest).ok_or(Broken)?;
+        let guest = store.guest(self.guest).filter(|guest| guest.seeks == self.seeks).ok_or(Broken)?;
         let is_full = self.offered.len() >= OFFERED_MAX.0 || self.offered_bytes >= OFFERED_MAX.1;
         if is_full || guest.handing.len() >= NUMBERS.into() || self.awaited_release.is_some() {
             return Ok(Look::Idle);
@@ -464,7 +475,14 @@ impl Outlet {
         self.at_edge += bytes;
         if let Some(earlier) = self.offered.insert(
             place,
-            Offered { bytes, level: offer.level, number, is_inherited: inherited.is_some(), tap },
+            Offered {
+                bytes,
+                level: offer.level,
+                number,
+                is_inherited: inherited.is_some(),
+                is_owed_again: false,
+                tap,
+            },
         ) {
             self.offered_bytes -= earlier.bytes;
         }

@@ -1,6 +1,6 @@
 //! Keeping a device from ending on an older state than the retained one.
 
-use topics::devices::Source;
+use topics::devices::{Place, Source};
 use topics::{DeviceStore, Guest};
 
 use super::Outlet;
@@ -11,6 +11,16 @@ impl Outlet {
     /// The guest's filters have changed. A retained message that it is owed again later is no repeat.
     pub fn note_owed(&mut self, guest: &Guest) {
         self.owed_before.retain(|offset| guest.owed.contains(offset));
+    }
+
+    /// A `SUBSCRIBE` has asked for the retained messages at these offsets. One that is on offer comes again after its ack.
+    pub fn owe_again(&mut self, offsets: &[u64]) {
+        for &offset in offsets {
+            if let Some(offered) = self.offered.get_mut(&Place { source: Source::Retained, offset, index: 0 })
+            {
+                offered.is_owed_again = true;
+            }
+        }
     }
 
     /// Whether its queue may have a message from before this offset. A retained one must not overtake that, or the device

@@ -14,6 +14,7 @@ mod mirroring;
 mod resources;
 mod saving_lag;
 mod stripes;
+mod subjects;
 mod wanted;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -25,6 +26,7 @@ use records::catalogue::{Answer, Question, Selection};
 use records::listing::Recent;
 use records::{Schema, SchemaVersion};
 use smol_str::SmolStr;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use self::committer::Committers;
@@ -170,8 +172,13 @@ impl Share {
     }
 
     /// Waits until a subject may ask the namespace for more of this work. That takes none of the namespace's room.
-    pub async fn enter_as(&self, subject: &str, work: Work) -> Pass {
+    pub async fn enter_as(&self, subject: &str, work: Work) -> OwnedSemaphorePermit {
         self.service.resources.enter_as(subject, &self.namespace, work).await
+    }
+
+    /// Waits until the namespace has room for a body of so many bytes, for this work. That takes no turn for the work itself.
+    pub async fn begin_upload(&self, work: Work, bytes: usize) -> Pass {
+        self.service.resources.begin_upload(&self.namespace, work, bytes).await
     }
 
     /// The same store, which begins no write once the work `is_abandoned`. A read may have waited for any time.

@@ -7,15 +7,19 @@ use std::time::Duration;
 use records::catalogue::Question;
 use smol_str::SmolStr;
 use tokio::runtime::Handle;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Limits;
 use super::gate::{Gate, Pass};
+use super::subjects::Subjects;
 use crate::{Client, Membership};
 
 /// How much work may be under way in all, which also bounds what a broker asks of etcd at once.
 const WORK_MAX: usize = 2048;
-/// The same for the requests that subjects have under way, many of which only wait for their bodies.
-const SUBJECTS_WORK_MAX: usize = 8 * WORK_MAX;
+/// The same for the bodies that are on their way.
+const UPLOADS_MAX: usize = 8 * WORK_MAX;
+/// What a body takes beside its bytes.
+const UPLOAD_BYTES: usize = 16 << 10;
 /// The threads that parse schemas and match patterns.
 const WORKERS: usize = 4;
 /// How often etcd is asked how much it holds.
@@ -78,8 +82,9 @@ pub struct Resources {
     pub runtime: Handle,
     pub limits: Limits,
     work: Gate<(SmolStr, Work)>,
-    /// It is smaller by a quarter, so that no subject has all of a namespace's share.
-    subjects: Gate<(SmolStr, Work, SmolStr)>,
+    /// Requests' bodies, until the requests have their turns.
+    uploads: Gate<(SmolStr, Work)>,
+    subjects: Subjects<(SmolStr, Work, SmolStr)>,
     /// It has no bytes to share, so each namespace has one worker at a time.
     workers: Gate<SmolStr>,
     /// Under whose name and lease the watchers are counted. It is empty until the broker has joined.
@@ -95,7 +100,8 @@ impl Resources {
             runtime: Handle::current(),
             limits,
             work: Gate::new(limits.work_bytes, WORK_MAX),
-            subjects: Gate::new(limits.work_bytes / 4 * 3, SUBJECTS_WORK_MAX),
+            uploads: Gate::new(limits.work_bytes, UPLOADS_MAX),
+            subjects: Subjects::default(),
             workers: Gate::new(0, WORKERS),
             broker: OnceLock::new(),
             is_crowded: AtomicBool::new(false),
@@ -106,8 +112,14 @@ impl Resources {
         self.work.enter((namespace.clone(), work), work.bytes()).await
     }
 
-    pub async fn enter_as(&self, subject: &str, namespace: &SmolStr, work: Work) -> Pass {
-        self.subjects.enter((namespace.clone(), work, subject.into()), work.bytes()).await
+    pub async fn enter_as(&self, subject: &str, namespace: &SmolStr, work: Work) -> OwnedSemaphorePermit {
+        // A namespace gets three quarters of the budget, and one subject three quarters of that.
+        let turns = self.limits.work_bytes / 16 * 9 / work.bytes();
+        self.subjects.enter((namespace.clone(), work, subject.into()), turns.max(1)).await
+    }
+
+    pub async fn begin_upload(&self, namespace: &SmolStr, work: Work, bytes: usize) -> Pass {
+        self.uploads.enter((namespace.clone(), work), UPLOAD_BYTES + bytes).await
     }
 
     pub async fn compute<T: Send + 'static>(
