@@ -54,7 +54,7 @@ impl Frame {
         matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == DISCONNECT)
     }
 
-    pub fn is_ping(&self) -> bool {
+    pub(crate) fn is_ping(&self) -> bool {
         matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == PINGREQ)
     }
 

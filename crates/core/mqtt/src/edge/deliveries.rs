@@ -72,7 +72,7 @@ enum Step {
     /// With whether the device has refused it, and so has freed its packet ID already.
     Received(Place, bool),
     Releasing,
-    /// It was sent at level 1, before a seek, or before its topic's offsets may have been given to other messages.
+    /// It was sent at level 1, before a seek or its run's finish, or before its topic's offsets may have been given to other messages.
     Outdated,
 }
 
@@ -236,10 +236,13 @@ impl Deliveries {
         }
     }
 
-    /// No offer that follows at level 1 is a repeat: after a skip its place may name another message, and after a seek the
-    /// operator wants it again. At level 2 the topic deals with both, by its own record of the packet IDs.
-    fn start_afresh(&mut self, origin: Origin, links: &mut Links) {
-        links[origin.index].as_subscriber().acks = Default::default();
+    /// No offer that follows at level 1 is a repeat: after a skip its place may name another message, and after a seek or the
+    /// last filter it is wanted again. At level 2 the topic deals with that, by its own record of the packet IDs.
+    pub fn start_afresh(&mut self, origin: Origin, links: &mut Links) {
+        links[origin.index].subscriber.iter_mut().for_each(|own| own.acks = Default::default());
+        if probe::planted(Bug::DeliveryKnownByIndex) {
+            return;
+        }
         let own = self.in_flight.iter_mut().filter(|(id, (own, _))| **id < LEVEL_2 && *own == origin);
         own.for_each(|(_, (_, step))| *step = Step::Outdated);
     }

@@ -289,7 +289,6 @@ impl Link {
     pub fn end_run(&mut self) {
         if let Some(subscriber) = &mut self.subscriber {
             (subscriber.run, subscriber.is_resumed) = (None, false);
-            subscriber.acks = UnsavedAcks::default();
         }
     }
 

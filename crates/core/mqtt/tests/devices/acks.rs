@@ -100,7 +100,8 @@ fn a_retained_message_that_is_in_flight_comes_again_for_a_new_subscribe() {
     {
         let order = v5::Publish { retain: true, qos_pid, ..message(1, "orders", 1) };
         let (mut rig, screen, sent) = screen_with_an_order("orders", order);
-        let later = converse(&mut rig, screen, [before, subscription("orders"), acks(&sent)].concat());
+        exchange(&mut rig, screen, before);
+        let later = converse(&mut rig, screen, [subscription("orders"), acks(&sent)].concat());
         assert_eq!(payloads(&later).len(), 1, "{qos_pid:?}");
     }
 }

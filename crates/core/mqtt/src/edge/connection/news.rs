@@ -237,6 +237,7 @@ impl Connection {
 
     fn end_run(&mut self, index: LinkIndex, cx: &mut Cx) {
         self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
+        self.deliveries.start_afresh(self.links.origin(index), &mut self.links);
         self.links[index].end_run();
     }
 
