@@ -118,7 +118,7 @@ Neither [three regions](regions.md#what-is-left) nor [a far rack](far-rack.md#wh
 
 ## Kafka's clients
 
-These clients have been [timed beside Kafka](kafka.md#beside-kafka) only with data in memory. The simulator's clients neither delete records nor resend beyond five batches, and their assignments name no partitions, so only tests on the rig hold those rules. [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, fetch sessions, a topic's own `max.message.bytes`, compressed fetches, and compaction by `cleanup.policy`. A token is checked on the lane's own thread. The promise check records only librdkafka.
+These clients have been [timed beside Kafka](kafka.md#beside-kafka) only with data in memory. The simulator's clients neither delete records nor resend beyond five batches, and their assignments name no partitions, so only tests on the rig hold those rules. [Their protocol](kafka.md) lacks transactions, the groups of KIP-848, which become Java's default in 5.0, fetch sessions, a topic's own `max.message.bytes`, compressed fetches, and compaction by `cleanup.policy`. The promise check records only librdkafka.
 
 ## Operators' tools
 

@@ -30,6 +30,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A broker that started during a roll call denied granted rights](an-early-broker-denied-granted-rights.md)
 - [A broker that waited for a roll call missed a promotion](a-waiting-broker-missed-a-promotion.md)
 - [A broker that was cut off from etcd dropped messages by a lifted limit](limit-not-heard.md)
+- [A broker that was cut off from etcd kept a revoked permission](a-cut-off-broker-kept-a-revoked-permission.md)
 - [A broker that was cut off from storage kept its topics](cut-off-broker-kept-its-topics.md)
 - [A broker that was cut off held the clients of its door](a-cut-off-door-held-its-clients.md)
 - [A broker whose lane had hung kept its clients](hung-lane-kept-its-clients.md)
@@ -347,6 +348,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A session's place was given up by guesswork](a-place-was-given-up-by-guesswork.md)
 - [A shard that took over two seconds to load was never served again](slow-load-lost-its-shard.md)
 - [A shard that was about to recover advised `accept-loss`](false-alarm-of-lost-messages.md)
+- [A shard's waiting attaches took quadratic time](a-shards-waiting-attaches-took-quadratic-time.md)
 - [A share missed a new topic's first messages, if a new member came before an old one](a-newcomer-began-a-share-too-late.md)
 - [A Shared consumer of Go's missed messages after a seek to an ID](shared-go-seeker-missed-messages.md)
 - [A single certificate could not be revoked](a-certificate-could-not-be-revoked.md)

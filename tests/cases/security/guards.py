@@ -11,11 +11,12 @@ from pathlib import Path
 
 import harness
 import wire
+from firewall import Firewall
 from harness import require
-from secured import HOST, Cluster, crc_of, wait_until
+from secured import HOST, REBUFFS, Cluster, crc_of, wait_until
 from wire import frame, varint
 
-DOOR, ERROR = 6650, 14
+DOOR, ERROR, GRANTS_LEASE = 6650, 14, 5
 TOPIC = "persistent://freight/eu/invoices"
 API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE, DELETE_TOPICS = 18, 17, 36, 20
 TOPIC_FORBIDDEN, GROUP_FORBIDDEN, LOGIN_FAILED = 29, 30, 58
@@ -198,6 +199,7 @@ def every_call_needs_its_right(_folder):
         foreign, truck = cluster.token("guest", "guest/*=produce,consume,admin"), cluster.token("truck", "freight/eu/van-7=produce")
         ways = {"directly": cluster.ports[0], "through a door": DOOR, "through a gateway": cluster.nodes["gateway-0"]["ports"][0]}
         passed = list(try_http(cluster, foreign))
+        require(cluster.http("HEAD", "/ready")[0] in (200, 503), "a load balancer's HEAD needs a token")
         for way, port in ways.items():
             passed += [f"{what}, {way}" for what in (*try_kafka(cluster, port, foreign, truck), *try_pulsar(cluster, port, foreign))]
     return not passed, f"these are not refused: {passed}"
@@ -246,4 +248,41 @@ def kafkas_first_request_may_be_large(folder):
     return bool(answer), f"the answer has {len(answer)} bytes"
 
 
-CASES = [clients_write_no_letters, every_call_needs_its_right, kafkas_admin_is_audited, kafkas_first_request_may_be_large, kafkas_strangers_are_bounded]
+def revocation_reaches_a_cut_off_broker(_folder):
+    """A broker that has lost only etcd must not go on serving a permission that has been revoked. An outage of etcd stops nobody."""
+    cluster, grants = Cluster("broker:threads=1", brokers=3, shards=1), "/admin/v2/namespaces/public/default/permissions/"
+    with Firewall(cluster) as firewall, cluster:
+
+        def is_served(subject, broker):
+            token = cluster.token(subject, "other/place=consume")
+            with contextlib.suppress(*REBUFFS), cluster.connect(token, port=cluster.ports[broker]) as connection:
+                # A lookup may wait for etcd, unless it is forbidden. The question after it is answered at once.
+                connection.write(frame(wire.LOOKUP, (1, "scans"), (2, 1)), frame(wire.GET_LAST_MESSAGE_ID, (1, 1), (2, 2)))
+                return "right" not in str(connection.read())
+            return False
+
+        # Of the two brokers that are not cut off, one will serve the only shard, and one none.
+        writer = cluster.token("writer", "public/default=produce")
+        publish = lambda: cluster.http("POST", "/topics/persistent/public/default/scans", writer, {"messages": [{"payload": ""}]})
+        wait_until(lambda: publish()[0] == 200, 90, "a receipt")
+        for subject in "truck", "van":
+            wait_until(lambda: cluster.http("POST", grants + subject, cluster.operator, ["produce"])[0] == 204, 90, "a grant")
+        wait_until(lambda: is_served("truck", 1), 60, "the grant to hold")
+        firewall.nft(firewall.drop("broker-1", "meta-0"))
+        wait_until(lambda: cluster.http("DELETE", grants + "truck", cluster.operator, seconds=60)[0] == 204, 120, "the revocation")
+        is_revoked = harness.wait_until(lambda: not is_served("truck", 1), 30)
+        wait_until(lambda: publish()[0] == 200, 90, "a receipt after the cut")
+        cluster.kill("meta-0")
+        time.sleep(GRANTS_LEASE + 2)
+        goes_on = harness.wait_until(lambda: is_served("van", 0) and is_served("van", 2), 30)
+    return bool(is_revoked and goes_on), f"the cut-off broker refuses the truck: {is_revoked}; the others serve a van without etcd: {goes_on}"
+
+
+CASES = [
+    clients_write_no_letters,
+    every_call_needs_its_right,
+    kafkas_admin_is_audited,
+    kafkas_first_request_may_be_large,
+    kafkas_strangers_are_bounded,
+    revocation_reaches_a_cut_off_broker,
+]

@@ -58,6 +58,7 @@ def kafka_tokens(_folder):
             "the same by OAUTHBEARER": (send(bearer, "scans"), None),
             "another topic": (send(settings(truck), "invoices"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
             "another namespace": (send(settings(truck, **{"sasl.username": "public/default"}), "scans"), KafkaError._AUTHENTICATION),
+            "its topic's namesake there": (send(settings(cluster.token("van", "freight/eu/scans=produce", "public/default/other=produce"), **{"sasl.username": "public/default"}), "scans"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
             "a reader's send": (send(settings(billing), "scans"), KafkaError.TOPIC_AUTHORIZATION_FAILED),
             "a forged token": (send(settings(truck[:-4] + "AAAA"), "scans"), KafkaError._AUTHENTICATION),
             "a reader's fetch": (fetch(billing), b"scan"),

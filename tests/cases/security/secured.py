@@ -105,7 +105,7 @@ class Cluster(contextlib.AbstractContextManager):
 
     def start(self, name):
         with open(self.folder / f"{name}.log", "a") as log:
-            command = ["prlimit", "--core=0", *self.nodes[name]["command"]]
+            command = ["prlimit", "--core=0", *map(str, self.nodes[name]["command"])]
             options = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, "start_new_session": True}
             self.running[name] = subprocess.Popen(command, **options)
 

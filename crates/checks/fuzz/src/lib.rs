@@ -30,6 +30,7 @@ mod returns;
 mod schemas;
 #[cfg(test)]
 mod sizes;
+mod stretched;
 #[cfg(test)]
 mod tenants;
 
@@ -56,6 +57,10 @@ pub enum Target {
     KafkaRequests,
     /// One of Kafka's record batches, converted to an entry and back.
     KafkaBatch,
+    /// One of Kafka's requests, with a string and a list as long as a frame allows.
+    KafkaStretched,
+    /// The same for Pulsar's commands.
+    ClientStretched,
     /// Mangled frames, into the storage protocol's decoder.
     StorageFrames,
     /// Well-formed requests with hostile values, into a storage node.
@@ -76,8 +81,9 @@ impl Target {
             Self::ClientLimits => (lane::client_commands_at_the_limits, 2 << 20),
             Self::DevicePackets => (devices::device_packets, 2 << 20),
             Self::KafkaRequests => (kafka::kafka_requests, 16 << 20),
-            // The window of a decompressor is 8 MiB at most.
             Self::KafkaBatch => (kafka::kafka_batch, 16 << 20),
+            Self::KafkaStretched => (stretched::kafka_request, 160 << 20),
+            Self::ClientStretched => (stretched::pulsar_commands, 64 << 20),
             Self::StorageFrames => (decoders::storage_frames, 256 << 10),
             Self::StorageRequests => (node::storage_requests, 2 << 20),
             Self::Disk => (disk::replay, 2 << 20),

@@ -10,7 +10,7 @@ use strum::IntoEnumIterator;
 /// Feeds Ledgerline hostile input, one thread for each target, until time is up or a run fails.
 #[derive(Parser)]
 struct Args {
-    /// client-frames, client-commands, kafka-requests, kafka-batch, storage-frames, storage-requests, disk or state-ledger. By default, all.
+    /// client-frames, client-commands, kafka-requests, kafka-batch, kafka-stretched, client-stretched, storage-frames, storage-requests, disk or state-ledger. By default, all.
     targets: Vec<Target>,
     #[arg(long, default_value_t = 60)]
     seconds: u64,

@@ -24,6 +24,22 @@ fn a_namespace_at_its_limits_harms_no_bystander() {
 }
 
 #[test]
+fn kafkas_requests_and_batches_do_no_harm() {
+    survives(Target::KafkaRequests, 100);
+    survives(Target::KafkaBatch, 5000);
+}
+
+#[test]
+fn no_long_string_or_list_in_kafkas_requests_costs_much() {
+    survives(Target::KafkaStretched, 300);
+}
+
+#[test]
+fn no_long_string_or_list_in_a_command_costs_much() {
+    survives(Target::ClientStretched, 100);
+}
+
+#[test]
 fn mangled_storage_frames_do_no_harm() {
     survives(Target::StorageFrames, 5000);
 }

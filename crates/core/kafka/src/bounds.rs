@@ -136,6 +136,7 @@ macro_rules! counted {
 }
 
 counted! {
+    m::MetadataRequest => |it| it.topics.as_ref().map_or(0, Vec::len),
     m::CreateTopicsRequest => |it| it.topics.iter().map(|topic| 1 + topic.configs.len()).sum(),
     m::CreatePartitionsRequest => |it| it.topics.len(),
     m::DeleteTopicsRequest => |it| it.topic_names.len(),
@@ -147,8 +148,6 @@ counted! {
     m::DeleteGroupsRequest => |it| it.groups_names.len(),
 }
 
-// A client names all its topics in one request for metadata, which drops repeats itself and asks about a few at a time.
-impl Bounded for m::MetadataRequest {}
 impl Bounded for m::ApiVersionsRequest {}
 impl Bounded for m::FindCoordinatorRequest {}
 impl Bounded for m::HeartbeatRequest {}

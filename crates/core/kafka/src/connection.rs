@@ -30,6 +30,8 @@ const DECODED_GROWTH: usize = 8;
 const OVERDRAWN_BYTES_MAX: usize = 256 << 10;
 /// or leaves an answer unread for this long.
 const OVERDRAWN_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A login takes three requests, or four. More would only pile up answers for which nobody pays.
+const STRANGER_REQUESTS_MAX: u8 = 8;
 /// A large answer is handed to the socket in parts of this size.
 const PART_BYTES: usize = 1 << 20;
 /// The first chunks of messages may take this much, beyond what makes a connection congested.
@@ -60,7 +62,9 @@ struct Waiting {
 /// What a connection pays, once it has logged in.
 struct Charges {
     holder: SmolStr,
-    /// Its holder's, for its requests and their answers.
+    /// Its holder's, for its produces and the answers to its fetches.
+    for_records: Charge,
+    /// The same for all else. It has an account of its own, so that a holder's busy producers cost it no other connection.
     for_calls: Charge,
     /// Its namespace's, for the messages that its readers have been sent.
     for_readers: Charge,
@@ -78,6 +82,8 @@ pub struct Connection {
     sends_records: bool,
     charges: Option<Charges>,
     heard_at: Time,
+    /// How many requests it has sent without a token.
+    stranger_requests: u8,
     /// Whether it has been left unread.
     is_held: bool,
     /// The produce that it is in the middle of, if that is read in pieces.
@@ -98,6 +104,7 @@ impl Connection {
             sends_records: false,
             charges: None,
             heard_at: now,
+            stranger_requests: 0,
             is_held: false,
             unfinished: None,
             wake_at: Time::NEVER,
@@ -117,8 +124,11 @@ impl Connection {
         }
         cx.lane.level().require(Level::TWO).map_err(|error| error.to_string())?;
         // The driver bounds such a connection's time and frames.
-        if terms.keys.is_some() && !login.is_complete() && !is_of_login {
-            return Err("it has not logged in; set `security.protocol` to SASL_SSL".into());
+        if terms.keys.is_some() && !login.is_complete() {
+            if !is_of_login || self.stranger_requests == STRANGER_REQUESTS_MAX {
+                return Err("it has not logged in; set `security.protocol` to SASL_SSL".into());
+            }
+            self.stranger_requests += 1;
         }
         if !is_of_login {
             login.complete(cx);
@@ -147,9 +157,10 @@ impl Connection {
         if self.charges.is_none() && self.session.login.is_complete() {
             let (holder, namespace) =
                 (SmolStr::from(self.session.login.holder()), self.session.login.namespace());
-            let [for_calls, for_readers] =
-                [&holder, namespace].map(|it| cx.lane.delivery_account(it).charge(0));
-            self.charges = Some(Charges { holder, for_calls, for_readers });
+            let payers = [&format!("the records of {holder}"), &*holder, namespace];
+            let [for_records, for_calls, for_readers] =
+                payers.map(|it| cx.lane.delivery_account(it).charge(0));
+            self.charges = Some(Charges { holder, for_records, for_calls, for_readers });
         }
         Ok(())
     }
@@ -213,9 +224,10 @@ impl Connection {
         let of_pieces = self.unfinished.as_ref().map_or(0, |progress| CALL_BYTES * progress.items);
         let all = self.waiting_bytes + gathered + of_pieces + unsent;
         charges.for_readers.set(readers);
-        charges.for_calls.set(all);
         // Records flow more slowly while memory is short. Nothing but the end of a connection would stop the rest from growing.
         let of_records = self.produce_bytes + if self.sends_records { unsent } else { 0 };
+        charges.for_records.set(of_records);
+        charges.for_calls.set(all - of_records);
         if all - of_records > OVERDRAWN_BYTES_MAX && charges.for_calls.account().is_overdrawn() {
             return Err(format!(
                 "the requests and answers of {} take more than its share of memory",
@@ -226,7 +238,9 @@ impl Connection {
     }
 
     fn is_holder_overdrawn(&self) -> bool {
-        self.charges.as_ref().is_some_and(|it| it.for_calls.account().is_overdrawn())
+        self.charges
+            .as_ref()
+            .is_some_and(|it| [&it.for_records, &it.for_calls].iter().any(|it| it.account().is_overdrawn()))
     }
 
     fn is_short(&self) -> bool {

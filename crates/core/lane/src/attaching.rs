@@ -166,25 +166,18 @@ impl<P: Protocol> Attaching<'_, P> {
 
     fn ask_again(&mut self, shard: ShardId, is_chosen: impl Fn(&TopicName) -> bool) {
         let Some(owned) = self.shards.table.touch(shard) else { return };
-        for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| is_chosen(&waiting.attach.topic))
-        {
-            waiting.wait = Wait::Shard;
-        }
+        owned.waitlist.start_over(None, |waiting| is_chosen(&waiting.attach.topic));
     }
 
     /// Takes the catalogue's answer. Without one, or during a deletion, the attaches go on waiting, and the next tick
     /// asks again.
     pub fn on_admission(&mut self, shard: ShardId, id: AdmissionId, answer: Option<Answer>) {
         let Some(owned) = self.shards.table.touch(shard) else { return };
-        let is_answered = |waiting: &WaitingAttach| waiting.wait == Wait::Catalogue(id.0);
         let Some(answer) = answer.filter(|answer| !matches!(answer, Answer::Refused(Refusal::NotNow(_))))
         else {
-            for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| is_answered(waiting)) {
-                waiting.wait = Wait::Shard;
-            }
-            return;
+            return owned.waitlist.start_over(Some(Wait::Catalogue(id.0)), |_| true);
         };
-        for mut waiting in owned.waitlist.take_arriving(is_answered) {
+        for mut waiting in owned.waitlist.take_waiting(Wait::Catalogue(id.0), |_| true) {
             let Attach { address, request_id, .. } = waiting.attach;
             match &answer {
                 Answer::Admitted { is_partition: true, .. } if self.may_lack_its_rule(&waiting.attach) => {
@@ -220,7 +213,7 @@ impl<P: Protocol> Attaching<'_, P> {
     pub fn on_recognition(&mut self, id: BatchId, found: &BTreeMap<TopicPath, SchemaVersion>) {
         for shard in self.catalogue.recognitions.finish(id) {
             let Some(owned) = self.shards.table.touch(shard) else { continue };
-            for mut waiting in owned.waitlist.take_arriving(|waiting| waiting.wait == Wait::Recognition(id)) {
+            for mut waiting in owned.waitlist.take_waiting(Wait::Recognition(id), |_| true) {
                 let (topic, open) =
                     (&waiting.attach.topic, self.shards.table.get(shard).and_then(OwnedShard::open));
                 let is_still_there =
@@ -243,7 +236,7 @@ impl<P: Protocol> Attaching<'_, P> {
     pub fn on_bookmarks(&mut self, id: RequestId, outcome: &Outcome) {
         let Some((shard, partitions)) = self.catalogue.bookmarks.answered(id) else { return };
         let Some(owned) = self.shards.table.touch(shard) else { return };
-        let mut answered = owned.waitlist.take_arriving(|it| it.wait == Wait::Bookmarks(id.0));
+        let mut answered = owned.waitlist.take_waiting(Wait::Bookmarks(id.0), |_| true);
         if *outcome == Outcome::Done && owned.is_ready() {
             answered.iter_mut().for_each(|waiting| waiting.bookmarked = partitions);
             self.release(shard, answered);
@@ -320,8 +313,7 @@ impl<P: Protocol> Attaching<'_, P> {
             && self.catalogue.head_starts.count_consumer(&topic)
             && let Some(owned) = self.shards.table.touch(shard).filter(|owned| owned.is_ready())
         {
-            let producers =
-                owned.waitlist.take_arriving(|it| it.wait == Wait::HeadStart && it.attach.topic == topic);
+            let producers = owned.waitlist.take_waiting(Wait::HeadStart, |it| it.attach.topic == topic);
             self.release(shard, producers);
         }
     }

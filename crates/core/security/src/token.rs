@@ -123,6 +123,11 @@ pub enum TokenError {
     /// It has lost a right since it was shown.
     #[error("a right of this connection's has been revoked; connect again")]
     Revoked,
+    /// Its subject has permissions, and the broker may have missed their revocation.
+    #[error(
+        "this broker cannot reach etcd, and cannot tell whether the token's permissions still hold; try another"
+    )]
+    GrantsInDoubt,
     /// It was sent in place of a connection's token, and cannot take that place.
     #[error("the new token is for another subject, or has fewer rights")]
     Replaced,
@@ -140,9 +145,9 @@ impl TokenError {
     pub const LABELS: [&str; 9] =
         ["missing", "signature", "issuer", "provider", "audience", "claims", "early", "expired", "revoked"];
 
-    /// Whether the same token may be taken in a moment, once the provider's keys have been fetched.
+    /// Whether the same token may be taken in a moment, once the provider's keys or the grants have been fetched.
     pub fn may_pass(self) -> bool {
-        matches!(self, Self::Unpublished | Self::ProviderAway)
+        matches!(self, Self::Unpublished | Self::ProviderAway | Self::GrantsInDoubt)
     }
 
     /// One word for a metric's label.
@@ -156,7 +161,7 @@ impl TokenError {
             Self::Incomplete | Self::Restricted | Self::Format(_) => "claims",
             Self::Early => "early",
             Self::Expired => "expired",
-            Self::Revoked | Self::Replaced => "revoked",
+            Self::Revoked | Self::GrantsInDoubt | Self::Replaced => "revoked",
         }
     }
 }
@@ -189,6 +194,10 @@ pub struct TokenKeys {
     pub grants: Arc<BTreeMap<String, Arc<Rights>>>,
     /// The grants have yet to be read, so nobody may be told that they lack a right.
     pub awaits_grants: bool,
+    /// The revision up to which they have been read.
+    pub grants_version: u64,
+    /// A revocation may have succeeded without this broker, so no subject that has a grant is served.
+    pub are_grants_in_doubt: bool,
 }
 
 /// The public keys that an operator has installed, by name.
@@ -281,6 +290,9 @@ impl TokenKeys {
             return Err(TokenError::Forged);
         }
         let granted = self.grants.get(&pass.subject);
+        if self.are_grants_in_doubt && granted.is_some() {
+            return Err(TokenError::GrantsInDoubt);
+        }
         if listed.is_some() || pass.rights.granted.as_ref() != granted {
             let new = Holding {
                 listed: listed.unwrap_or_else(|| pass.rights.listed.clone()),

@@ -16,6 +16,17 @@ fn rights(grants: &str) -> Holding {
     }
 }
 
+#[test]
+fn a_broker_that_doubts_its_grants_serves_only_subjects_without_any() {
+    let issuer = Issuer::new();
+    let (token, mut keys) = (issuer.token("a/b=consume", EXPIRY), issuer.keys());
+    keys.are_grants_in_doubt = true;
+    let mut pass = keys.verify(token.as_bytes(), NOW).unwrap();
+    keys.grants = Arc::new([("billing".into(), Arc::new(rights("c/d=produce").listed))].into());
+    assert_eq!(keys.recheck(&mut pass, NOW), Err(TokenError::GrantsInDoubt));
+    assert!(keys.verify(token.as_bytes(), NOW).is_err_and(TokenError::may_pass));
+}
+
 struct Issuer(KeyPair);
 
 impl Issuer {

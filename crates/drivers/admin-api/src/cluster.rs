@@ -16,7 +16,7 @@ use crate::failure::Failure;
 use crate::input::{self, Body, Query};
 use crate::namespaces::remove_with_topics;
 use crate::path::{Names, cluster_name};
-use crate::policies::grants::{await_brokers, revoking};
+use crate::policies::grants::{await_brokers, await_revocation, revoking};
 use crate::route::{Routes, get, lookup};
 use crate::topics::Force;
 
@@ -125,7 +125,7 @@ async fn create(api: Api, names: Names, Body(info): Body<Option<TenantInfo>>) ->
 
 async fn update(api: Api, names: Names, Body(info): Body<TenantInfo>) -> Done {
     namespaces::update_tenant(&api.store, names.tenant(), &info.into_tenant()).await?;
-    await_brokers().await
+    await_revocation(&api).await
 }
 
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {

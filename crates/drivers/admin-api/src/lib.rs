@@ -54,7 +54,7 @@ pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
 pub use self::limits::{LimitChange, Limits};
 pub use self::path::{cluster_name, escape, escape_subscription, name_cluster};
-pub use self::policies::grants::GRANTS_POLL;
+pub use self::policies::grants::{GRANTS_LEASE, GRANTS_POLL};
 pub use self::relay::relay;
 use self::route::Routes;
 

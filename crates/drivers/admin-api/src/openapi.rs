@@ -8,7 +8,8 @@ use serde_json::{Map, Value, json};
 use crate::route::{Operation, Routes, get};
 
 /// What brokers, and the commands of their own build, ask of them.
-const INTERNAL: [&str; 6] = ["kafkaSettings", "operator", "owner", "owners", "limitsHeard", "mirroredSchema"];
+const INTERNAL: [&str; 7] =
+    ["kafkaSettings", "operator", "owner", "owners", "limitsHeard", "grantsHeard", "mirroredSchema"];
 
 /// Adds the route that describes them.
 pub fn described(routes: Routes) -> Routes {

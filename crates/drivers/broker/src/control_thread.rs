@@ -68,7 +68,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let admin = backup::refuse_changes_while_sealed(admin, overview.backup.clone());
     let patience = 2 * admin_api::Broker::patience(&*desk);
     let errands = Errands::new(admin_thread, transport::Inside::new(admin.clone()), patience);
-    let mut routes = overview.router().merge(admin);
+    let mut routes = overview.router().merge(admin).merge(crate::grants::router(overview.clone()));
     routes = routes.merge(desk.gateways.router(overview.clone(), config));
     let backup_thread = config.bucket.as_ref().map(|_| threads::spawn("backup")).transpose()?;
     if let Some(thread) = &backup_thread {
@@ -142,7 +142,7 @@ async fn start(
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
     tokio::spawn(crate::provider_keys::exchange(client.clone()));
     if !starts_sealed {
-        crate::grants::follow(client.clone()).await;
+        crate::grants::follow(client.clone(), Arc::clone(overview)).await;
     }
     let connections_max = config.connections_max.min(Descriptors::of_process().clients);
     Descriptors::reserve(connections_max.min(DESCRIPTORS_RESERVED_MAX))?;
@@ -173,8 +173,9 @@ async fn start(
         backup::keep_clients_out(&overview.backup);
         let (config, client, station, failures) =
             (config.clone(), client.clone(), overview.backup.clone(), failures.clone());
+        let grants = crate::grants::follow(client.clone(), Arc::clone(overview));
         tokio::spawn(async move {
-            crate::grants::follow(client.clone()).await;
+            grants.await;
             if let Err(ended) =
                 backup::start(&config, &client, &station, backup_thread, failures.clone()).await
             {

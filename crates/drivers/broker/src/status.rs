@@ -1,11 +1,12 @@
 //! The broker as the control thread sees it: the lanes' reports, and its own place in the metadata.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use control::aside::{Aside, Own};
 use lane::LaneStats;
-use ledger::{ClusterSettings, Owner};
+use ledger::{ClusterSettings, Level, NodeName, Owner};
 use records::Change;
 use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::get;
@@ -35,6 +36,10 @@ struct State {
     /// What keeps it from starting, if that is more than etcd's answer.
     waiting_for: Option<String>,
     leaving: bool,
+    /// The cluster's, once it has heard of that.
+    level: Option<Level>,
+    /// The `host:port` of each broker's HTTP server.
+    brokers: BTreeMap<NodeName, String>,
 }
 
 impl Overview {
@@ -66,9 +71,29 @@ impl Overview {
     pub fn observe(&self, changes: &[Change]) {
         self.way_home.observe(changes);
         self.backup.far.iter().for_each(|far| far.observe(changes));
-        if let Some(aside) = &mut self.state().aside {
+        let mut state = self.state();
+        if let Some(aside) = &mut state.aside {
             changes.iter().for_each(|change| aside.observe(change));
         }
+        for change in changes {
+            match change {
+                Change::Broker(name, Some(it)) => {
+                    state.brokers.insert(name.clone(), format!("{}:{}", it.host, it.http_port));
+                }
+                Change::Broker(name, None) => drop(state.brokers.remove(name)),
+                Change::Level(level) => state.level = Some(*level),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn level(&self) -> Level {
+        self.state().level.unwrap_or(Level::ONE)
+    }
+
+    /// The `host:port` of the HTTP server of each broker that it has last heard of.
+    pub fn brokers(&self) -> Vec<String> {
+        self.state().brokers.values().cloned().collect()
     }
 
     pub fn set_leaving(&self) {

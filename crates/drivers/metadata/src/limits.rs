@@ -89,19 +89,28 @@ pub async fn await_brokers(
     nearby: impl Fn(&BrokerRecord) -> Option<u64>,
 ) {
     let all_have_heard = async {
-        let (Ok(changed), Ok(brokers)) = (changed(store).await, store.list(key::BROKERS.into()).await) else {
-            return std::future::pending().await;
-        };
-        for broker in brokers {
-            let Ok(broker) = broker.decode() else { return std::future::pending().await };
-            let mut pause = Duration::from_millis(1);
-            while heard_by(&broker, namespace, &nearby).await < wanted.or(Some(changed.0)) {
-                tokio::time::sleep(pause).await;
-                pause *= 2;
-            }
-        }
+        let Ok(changed) = changed(store).await else { return std::future::pending().await };
+        await_all(store, &page_of(namespace), wanted.unwrap_or(changed.0), nearby).await;
     };
     let _ = tokio::time::timeout(LIMITS_LEASE_AT_MOST, all_have_heard).await;
+}
+
+/// Returns once every broker that is registered now shows the `wanted` revision on this `page`. That may be never.
+pub async fn await_all(
+    store: &impl Store,
+    page: &str,
+    wanted: u64,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) {
+    let Ok(brokers) = store.list(key::BROKERS.into()).await else { return std::future::pending().await };
+    for broker in brokers {
+        let Ok(broker) = broker.decode() else { return std::future::pending().await };
+        let mut pause = Duration::from_millis(1);
+        while heard_by(&broker, page, &nearby).await < Some(wanted) {
+            tokio::time::sleep(pause).await;
+            pause *= 2;
+        }
+    }
 }
 
 /// What to tell the caller if [`await_owners`] takes too long.
@@ -117,9 +126,19 @@ pub async fn await_owners(
     namespace: &str,
     nearby: impl Fn(&BrokerRecord) -> Option<u64>,
 ) {
-    let mut wait = OwnerWait::default();
+    await_owners_on(store, &page_of(namespace), None, nearby).await;
+}
+
+/// The same for whatever brokers show on this `page`. Without a `wanted` revision, it is that of the limits.
+pub async fn await_owners_on(
+    store: &impl Store,
+    page: &str,
+    wanted: Option<u64>,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) {
+    let mut wait = OwnerWait { wanted, ..OwnerWait::default() };
     let mut pause = Duration::from_millis(2);
-    while !wait.is_over(store, namespace, &nearby).await.unwrap_or(false) {
+    while !wait.is_over(store, page, &nearby).await.unwrap_or(false) {
         tokio::time::sleep(pause).await;
         pause = (pause * 3 / 2).min(Duration::from_millis(200));
     }
@@ -137,7 +156,7 @@ impl OwnerWait {
     async fn is_over(
         &mut self,
         store: &impl Store,
-        namespace: &str,
+        page: &str,
         nearby: impl Fn(&BrokerRecord) -> Option<u64>,
     ) -> Result<bool, Error> {
         if self.wanted.is_none() {
@@ -145,7 +164,7 @@ impl OwnerWait {
         }
         for broker in crate::cluster::brokers(store).await?.values() {
             if !self.informed.contains(&broker.incarnation)
-                && heard_by(broker, namespace, &nearby).await >= self.wanted
+                && heard_by(broker, page, &nearby).await >= self.wanted
             {
                 self.informed.insert(broker.incarnation);
             }
@@ -166,14 +185,19 @@ impl OwnerWait {
     }
 }
 
+/// Where a broker shows the latest change of the limits that it has heard of.
+fn page_of(namespace: &str) -> String {
+    format!("/admin/v2/namespaces/{namespace}/limitsHeard")
+}
+
 /// The latest change that a broker has heard of, unless it does not answer.
 async fn heard_by(
     broker: &BrokerRecord,
-    namespace: &str,
+    page: &str,
     nearby: impl Fn(&BrokerRecord) -> Option<u64>,
 ) -> Option<u64> {
     let BrokerRecord { host, http_port, .. } = broker;
-    let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{namespace}/limitsHeard");
+    let url = format!("http://{host}:{http_port}{page}");
     match nearby(broker) {
         Some(heard) => Some(heard),
         None => str::from_utf8(&transport::call::get(&url, LIMITS_LEASE).await.ok()?).ok()?.parse().ok(),

@@ -174,7 +174,8 @@ pub(crate) fn authorize<B>(
     credentials: &Credentials,
     peer: Option<SocketAddr>,
 ) -> Result<Option<String>, Refusal> {
-    let need = security::need_of(request.method() == Method::GET, request.uri().path());
+    let need =
+        security::need_of(matches!(*request.method(), Method::GET | Method::HEAD), request.uri().path());
     if need == Need::Nothing {
         return Ok(None);
     }

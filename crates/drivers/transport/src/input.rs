@@ -178,6 +178,9 @@ impl<T> Network<T> {
     fn keep(&mut self, id: ConnectionId, consumed: usize, unread: Vec<u8>) {
         let Some(connection) = self.connections.get_mut(id) else { return };
         connection.reading.has_begun |= consumed > 0;
+        if let Some(number) = connection.stranger.filter(|_| consumed > 0) {
+            self.strangers.note_request(number);
+        }
         if !connection.reading.awaits_frame {
             connection.unread = unread;
         }

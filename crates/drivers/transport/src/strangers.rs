@@ -18,6 +18,9 @@ use crate::entrance::Entrance;
 /// Room for a Connect with a long token, or the head of an HTTP request.
 pub const STRANGER_BYTES_MAX: usize = 32 << 10;
 pub const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
+/// That time begins again with each request that is taken, but ends after this. Kafka's login has three, and Java's consumer
+/// takes one step of it each time that its application polls.
+const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells a port's thread that a place has become free, if callers wait for one.
@@ -32,7 +35,14 @@ struct Bell {
 pub(crate) struct Place {
     charge: Charge,
     since: Instant,
+    heard_at: Instant,
     bell: Arc<Bell>,
+}
+
+impl Place {
+    fn is_overdue(&self, now: Instant) -> bool {
+        now - self.heard_at >= STRANGER_PATIENCE || now - self.since >= LOGIN_TIME_MAX
+    }
 }
 
 impl Drop for Place {
@@ -81,7 +91,8 @@ impl Strangers {
         self.bell.is_awaited.store(self.entrance.is_crowded(), Ordering::Relaxed);
         fence(Ordering::SeqCst);
         let (stream, charge) = self.entrance.admit()?;
-        Some((stream, Place { charge, since: Instant::now(), bell: Arc::clone(&self.bell) }))
+        let now = Instant::now();
+        Some((stream, Place { charge, since: now, heard_at: now, bell: Arc::clone(&self.bell) }))
     }
 
     /// Returns its number in the order of arrival.
@@ -89,6 +100,11 @@ impl Strangers {
         self.arrivals += 1;
         self.inside.insert(self.arrivals, (id, place));
         self.arrivals
+    }
+
+    /// Notes that a stranger has taken a step of its login.
+    pub fn note_request(&mut self, number: u64) {
+        self.inside.entry(number).and_modify(|(_, place)| place.heard_at = Instant::now());
     }
 
     pub fn leave(&mut self, number: Option<u64>) -> Option<Place> {
@@ -106,7 +122,24 @@ impl Strangers {
         }
         let now = Instant::now();
         self.review_at = now + REVIEW_INTERVAL;
-        let overdue = self.inside.values().filter(|(_, place)| now - place.since >= STRANGER_PATIENCE);
+        let overdue = self.inside.values().filter(|(_, place)| place.is_overdue(now));
         overdue.map(|&(id, _)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_step_of_a_login_gives_it_more_time_but_not_for_ever() {
+        let (network, listener) = (crate::Network::<()>::new().unwrap(), crate::bind("127.0.0.1:0").unwrap());
+        let (mut strangers, address) = (Strangers::new(network.waker()), listener.local_addr().unwrap());
+        strangers.queue(address, TcpStream::connect(address).unwrap());
+        let (_, mut place) = strangers.admit().unwrap();
+        let (since, second) = (place.since, Duration::from_secs(1));
+        assert_eq!([4, 5].map(|it| place.is_overdue(since + it * second)), [false, true]);
+        place.heard_at = since + 28 * second;
+        assert_eq!([29, 30].map(|it| place.is_overdue(since + it * second)), [false, true]);
     }
 }

@@ -94,6 +94,15 @@ fn a_login_needs_a_right_in_its_namespace() {
 }
 
 #[test]
+fn a_stranger_gets_only_a_few_answers() {
+    let (mut rig, _) = secured(Tuning::default());
+    let mut caller = Caller::new(&mut rig);
+    let versions = kafka::frame(0, &kafka_protocol::messages::ApiVersionsRequest::default());
+    caller.stream_bytes(&mut rig, &versions.repeat(100), 1 << 10);
+    assert_eq!(std::iter::from_fn(|| caller.next_frame(&mut rig)).count(), 8);
+}
+
+#[test]
 fn a_bare_token_may_follow_the_first_version_of_the_handshake() {
     let (mut rig, pair) = secured(Tuning::default());
     for (message, is_good) in
@@ -214,6 +223,24 @@ fn a_subject_that_leaves_its_answers_unread_loses_its_connections_and_spends_nob
     assert!(rig.server.lane.delivery_account("public/default").room() > 1 << 20);
     let mut truck = log_in(&mut rig, truck).unwrap();
     assert_eq!(truck.ask(&mut rig, &kafka::metadata(TOPIC)).topics[0].error_code, 0);
+}
+
+#[test]
+fn a_holders_busy_producers_do_not_cost_it_a_wide_consumer() {
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.elastic_bytes = 8 << 20;
+    let mut rig = Rig::new(tuning);
+    rig.tick(None);
+    let mut consumer = Caller::new(&mut rig);
+    consumer.ask(&mut rig, &kafka::metadata(TOPIC));
+    for _ in 0..5 {
+        Caller::new(&mut rig)
+            .tell(&mut rig, &kafka::produce(TOPIC, kafka::batch(-1, 0, [vec![0; 1 << 20].into()])));
+    }
+    let mut fetch = kafka::fetch(TOPIC, 0, 1 << 20);
+    fetch.forgotten_topics_data = vec![Default::default(); 8000];
+    consumer.tell(&mut rig, &fetch);
+    assert!(rig.port.open.contains(&consumer.client));
 }
 
 #[test]

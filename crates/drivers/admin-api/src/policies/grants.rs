@@ -6,10 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::Json;
+use ledger::{BrokerRecord, Level};
 use metadata::catalogue::{grants, settings};
+use metadata::limits;
 use records::{Action, Grants, Roles, Settings, TopicName, is_part_of};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::time::timeout;
 use transport::credentials;
 
 use super::policy::{Policy, change, note, noted};
@@ -17,10 +20,16 @@ use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
 use crate::input::{Body, from_json};
 use crate::path::{NAMESPACE, Names, TOPIC};
-use crate::route::{Routes, get, post};
+use crate::route::{Routes, get, lookup, post};
 
 /// How often a secured broker asks whether a grant has changed.
 pub const GRANTS_POLL: Duration = Duration::from_millis(250);
+/// A broker that serves no shard goes by its grants for this long after it last asked.
+pub const GRANTS_LEASE: Duration = Duration::from_secs(5);
+/// Where a broker shows how far it has read the grants.
+const HEARD_PAGE: &str = "/admin/v2/grantsHeard";
+const NOT_HEARD: &str = "the change is made, but a broker that has not heard of it still owns topics, and goes by the old \
+                         permissions; repeat this once that broker reaches etcd, or its takeover is complete";
 const FIELD: &str = "auth_policies";
 
 pub const GRANTS: Policy = Policy {
@@ -86,10 +95,15 @@ impl AuthPolicies {
 
 pub fn routes() -> Routes {
     Routes::new()
+        .route(HEARD_PAGE, lookup(async |_: Api| Json(version_heard())))
         .route(&format!("{NAMESPACE}/permissions"), get(list))
         .route(&format!("{NAMESPACE}/permissions/{{role}}"), post(grant).delete(revoke))
         .route(&format!("{TOPIC}/permissions"), get(list_on_topic))
         .route(&format!("{TOPIC}/permissions/{{role}}"), post(grant_on_topic).delete(revoke_on_topic))
+}
+
+fn version_heard() -> u64 {
+    credentials::installed().map_or(0, |credentials| credentials.token_keys().grants_version)
 }
 
 /// Gives every broker that reaches etcd the time to hear of a change, so that the caller's next client meets it.
@@ -100,6 +114,24 @@ pub async fn await_brokers() -> Done {
     DONE
 }
 
+/// The same for a change that may take a right away. It succeeds only once no broker goes by the old grants.
+///
+/// One that is cut off from etcd cannot tell that from an outage, through which it must serve its shards. So the caller waits until
+/// it has heard or has lost them. Without shards, it stops by itself when its [lease](GRANTS_LEASE) ends.
+pub async fn await_revocation(api: &Api) -> Done {
+    await_brokers().await?;
+    // A broker of the first release has no such page.
+    if credentials::installed().is_none() || metadata::in_force::level(&api.store).await? < Level::TWO {
+        return DONE;
+    }
+    let wanted = grants::version(&api.store).await?.0;
+    let nearby = |broker: &BrokerRecord| api.broker.is_me(broker).then(version_heard);
+    let all = timeout(GRANTS_LEASE, limits::await_all(&api.store, HEARD_PAGE, wanted, nearby));
+    let owners =
+        timeout(api.broker.patience(), limits::await_owners_on(&api.store, HEARD_PAGE, Some(wanted), nearby));
+    tokio::join!(all, owners).1.map_or_else(|_| Err(Failure::unavailable(NOT_HEARD)), |()| DONE)
+}
+
 /// Runs a deletion, and waits for the brokers if grants may have gone with it.
 pub async fn revoking<T>(api: &Api, deletion: impl Future<Output = T>) -> Result<T, Failure> {
     if credentials::installed().is_none() {
@@ -108,7 +140,7 @@ pub async fn revoking<T>(api: &Api, deletion: impl Future<Output = T>) -> Result
     let before = grants::version(&api.store).await?;
     let outcome = deletion.await;
     if grants::version(&api.store).await != Ok(before) {
-        await_brokers().await?;
+        await_revocation(api).await?;
     }
     Ok(outcome)
 }
@@ -126,7 +158,8 @@ async fn edit(api: &Api, names: &Names, edit: impl Fn(&mut AuthPolicies, String)
         policies.keep(settings)
     })
     .await?;
-    await_brokers().await
+    // A grant takes the place of the role's earlier one, so it too can take a right away.
+    await_revocation(api).await
 }
 
 async fn list(api: Api, names: Names) -> Answer {
