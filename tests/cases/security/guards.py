@@ -266,7 +266,7 @@ def revocation_reaches_a_cut_off_broker(_folder):
         publish = lambda: cluster.http("POST", "/topics/persistent/public/default/scans", writer, {"messages": [{"payload": ""}]})
         wait_until(lambda: publish()[0] == 200, 90, "a receipt")
         for subject in "truck", "van":
-            wait_until(lambda: cluster.http("POST", grants + subject, cluster.operator, ["produce"])[0] == 204, 90, "a grant")
+            wait_until(lambda it=subject: cluster.http("POST", grants + it, cluster.operator, ["produce"])[0] == 204, 90, "a grant")
         wait_until(lambda: is_served("truck", 1), 60, "the grant to hold")
         firewall.nft(firewall.drop("broker-1", "meta-0"))
         wait_until(lambda: cluster.http("DELETE", grants + "truck", cluster.operator, seconds=60)[0] == 204, 120, "the revocation")
