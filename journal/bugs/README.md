@@ -595,6 +595,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Java's subscribe to a pattern failed while its broker had no etcd](a-list-of-topics-was-refused.md)
 - [Journal sectors that became readable again stopped a later recovery](unreadable-journal-came-back.md)
 - [Kafka's admin calls ran with a node's rights, in one queue](kafkas-admins-acted-as-a-node.md)
+- [Kafka's admin could not repeat a growth](kafkas-admin-could-not-repeat-a-growth.md)
 - [Kafka's clients stay at a dead gateway](kafkas-clients-stay-at-a-dead-gateway.md)
 - [Kafka's consumer needed the bucket for records that were on the disks](kafkas-tail-needs-the-bucket.md)
 - [Kafka's offsets repeated after a restore of all disks](offsets-repeated-after-a-restore-of-disks.md)

@@ -1,5 +1,6 @@
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::MetadataRequest;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::{CreatePartitionsRequest, MetadataRequest};
 use pulsar::Input;
 use records::Change;
 
@@ -69,4 +70,24 @@ fn a_client_that_does_not_ask_for_versions_is_served_in_later_ones() {
         let request = kafka_protocol::messages::InitProducerIdRequest::default().with_transactional_id(None);
         assert!(ask_in(version, &request).producer_id.0 >= 0);
     }
+}
+
+#[test]
+fn a_repeated_growth_is_finished_before_it_is_refused() {
+    let (mut rig, mut caller) = begin();
+    let topic = CreatePartitionsTopic::default().with_name(kafka::text(TOPIC).into()).with_count(4);
+    caller.tell(&mut rig, &CreatePartitionsRequest::default().with_topics(vec![topic]));
+    let mut methods = Vec::new();
+    while let Some(((client, number), request)) = rig.port.admin_requests.pop() {
+        methods.push(request.method);
+        rig.input(Input::Cluster(lane::Input::Administered(
+            client,
+            number,
+            200,
+            r#"{"partitions":4}"#.into(),
+        )));
+        rig.flush();
+    }
+    let code = caller.hear::<CreatePartitionsRequest>(&mut rig).results[0].error_code;
+    assert_eq!((methods, code), (vec!["GET", "POST"], Code::InvalidPartitions.code()));
 }
