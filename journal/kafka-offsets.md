@@ -1,6 +1,6 @@
 # Offsets for Kafka's clients
 
-**Verdict: every new topic writes an index into each entry. Where messages may have been lost, the count leaps by what can have been given out in the time that is unaccounted for. It stands.**
+**Verdict: every new topic writes an index into each entry. Where messages may have been lost, the count leaps to the most that any history of its shard can have reached by now. It stands.**
 
 ## The problem
 
@@ -53,12 +53,13 @@ What was given out in a lost history is not known, so a leap needs a bound on it
 | The top bits of an index come from the generation's number, so each leap is 2⁵² or more | It was so at first. It needs no record and no clock, but offsets pass 2⁵³ at the first restore. |
 | A topic reserves indices in its state before it uses them | A restore undoes the later reservations too. |
 | A multiple of the topic's own rate so far | It is a guess, and a burst would give an offset out twice. |
-| A fixed pace, times the time since the state was last written | **Chosen.** The pace is 2²³ a second, and a producer is held up if its topic would pass that. |
+| A fixed pace, times the time since the state was last written | Built, and broken by a tester. An older backup leaps further than a newer one, so offsets fell when the newer was restored second. |
+| A fixed pace, times the time since the shard began to count | **Chosen.** The pace is 2²³ a second, and a producer is held up if its topic would pass that. |
 
-Leaps then add up to no more than the pace times the cluster's age, which stays below 2⁵³ for thirty years. Two restores from one
-backup do not collide either, since the later one leaps further than the earlier history can have come.
+The place to which a topic leaps then depends only on the clock, so a later restore lands beyond every earlier history. It stays below
+2⁵³ for thirty years. The price is that an old cluster's first leap is long, although little may have been lost.
 
-A shard's state records its *era* and the sum of its leaps, and each topic how much of that sum it has taken in. So no topic need be
+A shard's state records its *era* and how far it has leapt, and each topic which leap it has last made. So no topic need be
 written at a leap. The era changes at the shard's own accepted losses, at a restore, at a roll call that ends without its nodes, and
 when a storage node comes to a roll call on copied files. The generations' numbers also leap at a rebuild of etcd, and with the clock
 at cold starts. The roll call's record counts those leaps as idle if nothing can be lost, so the count goes on without a gap.
@@ -66,8 +67,8 @@ at cold starts. The roll call's record counts those leaps as idle if nothing can
 Where no state is left, as at a salvage, the count goes on from the pace times the time since 2026, or from well beyond the highest
 index in what can still be read. A shard that an earlier build has taken to 2⁵² or beyond stays there.
 
-**What is left.** A shard that has been idle for long leaps by all of that time, although a restore point would prove more. A salvaged
-topic's entries are spaced, although they may carry their indices. A file system's image is not recognised as a copy. A leap at every
+**What is left.** A backup from before a shard's first topic leaps further than a later one. A salvaged
+topic's entries are spaced, although they may carry their indices. A copy is recognised only by a new directory. A leap at every
 cold start would cover that, and would give every cluster that is switched off at night a gap of 10¹¹ each morning.
 
 ## What it endangers

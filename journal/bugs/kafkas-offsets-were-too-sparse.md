@@ -6,8 +6,8 @@
 
 **Cause.** Every leap of the generations' numbers moved the count by 2⁵² or more, even at a rebuild that lost nothing. And a topic counted its messages only from its first Kafka client on.
 
-**Fix.** `kafka = true` is the default. [The count leaps](../kafka-offsets.md#how-far-the-count-leaps) only where something may be lost, and only by what can have been given out since.
+**Fix.** `kafka = true` is the default. [The count leaps](../kafka-offsets.md#how-far-the-count-leaps) only where something may be lost, and only to what some history of its shard can have reached.
 
 **Cost.** Every entry of a new topic is copied once more, and is 11 bytes larger, which [the main job does not show](../kafka-offsets.md#the-options). One topic takes at most 2²³ messages a second. Offsets now rely on a clock that is about right at a restore, as message IDs do at a cold start. The roll call's record has two new fields, and the state ledger two new records.
 
-**Tests.** `a_leap_passes_what_the_lost_time_can_have_given_out_and_is_made_once`, `a_rebuild_begins_an_era_only_if_something_may_be_lost`, and those in `entries/leaps.rs`.
+**Tests.** `a_leap_passes_what_the_lost_time_can_have_given_out_and_is_made_once`, `a_later_restore_leaps_further_whichever_backup_it_takes`, `a_rebuild_begins_an_era_only_if_something_may_be_lost`, and those in `entries/leaps.rs`.

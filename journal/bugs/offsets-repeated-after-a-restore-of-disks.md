@@ -8,7 +8,7 @@
 
 **Fix.** A storage node already notices that its files are a copy. If it comes to a roll call so, it now counts that in the roll call's record. That begins [an era](../kafka-offsets.md#how-far-the-count-leaps), and every topic's count leaps.
 
-**What is left.** An image of a file system is not noticed, which the manual says, with the step that makes up for it.
+**What is left.** A node goes by the birth of its directory. So an image of a file system is not noticed, and nor are files that are copied into the old directory, as a second tester showed. The latter could be noticed by the time of change of a file that every start writes anew. That has not been tried.
 
 **Cost.** Offsets also leap if one node is moved to a new disk while the whole cluster is stopped.
 

@@ -236,15 +236,15 @@ fn a_leap_passes_what_the_lost_time_can_have_given_out_and_is_made_once() {
     rig.now.wall = ledger::WallTime(1_800_000_000_000);
     batches(&mut rig, 1, 2);
     rig.wait(100);
-    let mut end = 2;
-    for (seconds, is_written_to) in [(60, false), (3600, true), (5, true)] {
+    let (mut end, began) = (2, rig.now.wall.0);
+    for (seconds, is_written_to) in [(60, false), (3600, true), (50, true)] {
         rig.log.recover(rig.now.wall, |_| false);
         rig.log.skip_ahead();
         rig.now.wall.0 += seconds * 1000;
         rig.crash();
-        let leap = read(&mut rig, Target::End).1 - end;
-        assert!((seconds + 10..=seconds + 11).contains(&(leap / PACE)), "{leap} after {seconds} s");
-        end += leap;
+        let (before, age) = (end, (rig.now.wall.0 - began) / 1000);
+        end = read(&mut rig, Target::End).1;
+        assert!(end > before && (age + 10..=age + 11).contains(&(end / PACE)), "{end} after {age} s");
         for _ in 0..3 {
             if is_written_to {
                 batches(&mut rig, 1, 2);
@@ -258,6 +258,30 @@ fn a_leap_passes_what_the_lost_time_can_have_given_out_and_is_made_once() {
 }
 
 #[test]
+fn a_later_restore_leaps_further_whichever_backup_it_takes() {
+    let end_after = |is_from_newer: bool, seconds: u64| {
+        let mut rig = counting();
+        let began = 1_800_000_000_000;
+        rig.now.wall.0 = began;
+        batches(&mut rig, 1, 2);
+        rig.wait(100);
+        if is_from_newer {
+            rig.now.wall.0 += 500_000;
+            batches(&mut rig, 1, 2);
+            rig.wait(100);
+        }
+        rig.log.recover(rig.now.wall, |_| false);
+        rig.log.skip_ahead();
+        rig.now.wall.0 = began + seconds * 1000;
+        rig.crash();
+        read(&mut rig, Target::End).1
+    };
+    for is_first_from_newer in [false, true] {
+        assert_eq!(end_after(!is_first_from_newer, 630), end_after(is_first_from_newer, 600) + 30 * PACE);
+    }
+}
+
+#[test]
 fn a_salvaged_topic_is_read_again_under_later_indices() {
     let mut rig = counting();
     batches(&mut rig, 2, 2);
@@ -265,8 +289,8 @@ fn a_salvaged_topic_is_read_again_under_later_indices() {
     *entries(&mut rig, LedgerId::STATE).last_mut().unwrap() = Payload::lost();
     salvage(&mut rig);
     let (read, end) = read(&mut rig, Target::Index(3));
-    assert_eq!(read.len(), 2);
-    assert!((1 << 44..1 << 50).contains(&end), "{end}");
+    // The entries' indices begin as far beyond the shard's floor as they take.
+    assert_eq!((read.len(), end), (2, (1 << 44) + 4 * SPACED));
 }
 
 #[test]

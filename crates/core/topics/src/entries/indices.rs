@@ -11,7 +11,7 @@ use ledger::{Time, WallTime};
 use message::{Metadata, Series};
 use probe::Bug;
 
-use super::leaps::Pace;
+use super::leaps::{LEAP_MIN, Pace};
 use super::offset::Offset;
 use super::sequences::{Judgement, Sequences};
 use crate::api::{BATCH_BITS, Scale};
@@ -93,7 +93,11 @@ impl Indices {
         }
         self.floor = self.floor.max(leaps.floor);
         if leaps.lead > self.lead {
-            self.floor = self.end().saturating_add(leaps.lead - self.lead);
+            let Scale { first, origin, written_from } = self.scale;
+            let spaced = (written_from - first) << BATCH_BITS;
+            // A count that has begun beyond its shard's can only go on from where it is.
+            let own = if spaced > 0 && origin > leaps.floor { leaps.lead - self.lead } else { LEAP_MIN };
+            self.floor = self.end().saturating_add(own).max(leaps.floor + leaps.lead + spaced);
             (self.lead, self.has_leapt) = (leaps.lead, true);
         }
     }

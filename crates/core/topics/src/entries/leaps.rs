@@ -1,8 +1,8 @@
 //! How far a shard's indices leap where messages may have been lost with theirs.
 //!
 //! **A leap passes every index that can have been given out, and no more.** No topic gives out more than [`PACE`] a second.
-//! So a leap is that many for each second since the shard's state was last written. Clients that count indices to size their
-//! work then get across it, and those that keep them in doubles have them exactly. See `journal/kafka-offsets.md`.
+//! So a topic leaps to that many for each second since its shard began to count, whichever backup its state has come from and
+//! however far another history has leapt. Indices then stay exact in doubles. See `journal/kafka-offsets.md`.
 
 use std::time::Duration;
 
@@ -15,8 +15,9 @@ use crate::stored::Leaps;
 const PACE: u64 = 1 << 23;
 /// It may be so far ahead of that pace.
 const BURST: Duration = Duration::from_secs(1);
-/// That covers the burst, a checkpoint's lag behind the appends, and the difference between two brokers' clocks.
+/// That covers the burst, and the difference between two brokers' clocks.
 const SLACK_SECONDS: u64 = 10;
+pub const LEAP_MIN: u64 = SLACK_SECONDS * PACE;
 /// The beginning of 2026. Nothing had an index before that.
 const FIRST_SECOND: u64 = 1_767_225_600;
 /// Thirty years. With the rest of a [`ceiling`], indices then reach 2⁵³.
@@ -36,20 +37,26 @@ impl Leaps {
         } else {
             ceiling(open, now)
         };
-        Self { era, floor, ..Self::default() }
+        let since = if has_indices { WallTime(0) } else { now };
+        let mut leaps = Self { era, floor, since, ..Self::default() };
+        // That build has made no leap for these.
+        if has_indices && era.copies_seen > 0 {
+            leaps.enter(era, now);
+        }
+        leaps
     }
 
-    /// Goes on in another era, with a state that was last `written` at that time.
-    pub fn enter(&mut self, era: Era, written: WallTime, now: WallTime) {
-        let seconds = second_of(now).checked_sub(second_of(written)).unwrap_or(UNKNOWN_SECONDS);
+    /// Goes on in another era.
+    pub fn enter(&mut self, era: Era, now: WallTime) {
+        let seconds = second_of(now).checked_sub(second_of(self.since)).unwrap_or(UNKNOWN_SECONDS);
         self.era = era;
-        self.lead = self.lead.saturating_add((seconds + SLACK_SECONDS) * PACE).min(1 << 61);
+        self.lead = self.lead.max(seconds * PACE).min(1 << 61) + LEAP_MIN;
     }
 
     /// Those of a shard whose state is broken. The `highest` index in what is left of it may be an old one.
     pub fn after_salvage(era: Era, open: GenerationId, highest: u64, now: WallTime) -> Self {
         let floor = beyond(highest).max(ceiling(open, now));
-        Self { era, floor, lead: 0, salvaged_below: floor }
+        Self { era, floor, lead: 0, salvaged_below: floor, since: now }
     }
 
     /// Notes that a topic which had come to this index must be counted anew.
@@ -111,7 +118,7 @@ mod tests {
         while open.may_skip() {
             let later = seconds + 40 * 86_400;
             open = open.after_loss();
-            leaps.enter(Era::default(), at(seconds), at(later));
+            leaps.enter(Era::default(), at(later));
             let highest = salvaged.floor + 1000;
             salvaged = Leaps::after_salvage(Era::default(), open, highest, at(later));
             assert!(
@@ -129,6 +136,13 @@ mod tests {
         assert_eq!(Leaps::first(era, open, true, at(100)).floor, 1 << 53);
         assert!(Leaps::first(era, open, false, at(100)).floor < 1 << 42);
         assert!(Leaps::after_salvage(era, open, 1 << 53, at(100)).floor > 1 << 53);
+    }
+
+    #[test]
+    fn a_copy_of_an_earlier_builds_disks_leaps_beyond_that_builds_era() {
+        let (open, era) = (GenerationId(5).after_loss(), Era { leaps: 1, copies_seen: 1, ..Era::default() });
+        let leaps = Leaps::first(era, open, true, at(100));
+        assert_eq!((leaps.floor, leaps.lead), (1 << 52, 110 * PACE));
     }
 
     #[test]

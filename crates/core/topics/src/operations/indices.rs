@@ -77,7 +77,7 @@ pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         }
     };
     if leaps.era != era {
-        leaps.enter(era, table.written_at, cx.now.latest());
+        leaps.enter(era, cx.now.latest());
     }
     note_leaps(shard, leaps, cx.now);
     let counts = shard.table.iter_mut().filter_map(|topic| topic.entries.indices.as_mut());

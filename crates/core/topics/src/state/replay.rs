@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use formats::STATE_LEDGER;
-use ledger::{LedgerId, Payload, WallTime};
+use ledger::{LedgerId, Payload};
 
 use super::format::StateError;
 use crate::entries::Offset;
@@ -32,7 +32,6 @@ pub struct Replay {
     first: Offset,
     next: Offset,
     commit: Vec<u8>,
-    commit_began: WallTime,
     /// How much of that commit has been applied, once it is whole.
     applied: Option<usize>,
     checkpoint: Option<Checkpoint>,
@@ -58,7 +57,6 @@ impl Replay {
             first: snapshot_at,
             next: snapshot_at,
             commit: Vec::with_capacity(bytes_max),
-            commit_began: WallTime::default(),
             applied: None,
             checkpoint: None,
             follows_loss,
@@ -99,9 +97,6 @@ impl Replay {
             probe::reached("state: an earlier owner's unfinished commit is ignored");
             self.commit.clear();
         }
-        if header.first {
-            self.commit_began = entry.time.get().unwrap_or_default();
-        }
         self.commit.extend_from_slice(part);
         // From a snapshot's last entry on, every entry points at its beginning, unless entries are missing.
         if (header.last || self.snapshot_bytes.is_some()) && header.snapshot_distance != Some(index) {
@@ -113,7 +108,6 @@ impl Replay {
             }
             self.snapshot_bytes.get_or_insert(self.commit.len());
             self.applied = Some(0);
-            self.table.written_at = self.commit_began;
         }
         Ok(part.len() / COPIED_BYTES_PER_STEP)
     }
@@ -192,7 +186,7 @@ mod tests {
     #[test]
     fn an_earlier_builds_list_of_delayed_entries_hides_nothing() {
         let (ledger, id, mut table) = (LedgerId(1), SubscriptionId::default(), Table::default());
-        let stretch = SavedStretch { offsets: 0..3, due: WallTime(u64::MAX), entries: 2 };
+        let stretch = SavedStretch { offsets: 0..3, due: ledger::WallTime(u64::MAX), entries: 2 };
         let topic = Record::Created(TopicName::parse("freight").unwrap());
         for record in [topic, Record::Subscribed(id, "billing".into()), Record::Postponed(id, vec![stretch])]
         {

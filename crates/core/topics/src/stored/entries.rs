@@ -81,10 +81,12 @@ pub struct Leaps {
     pub era: Era,
     /// No new message of any topic has a lower index.
     pub floor: u64,
-    /// The sum of the leaps by which every topic has gone on from its own count.
+    /// How far beyond that every topic has leapt.
     pub lead: u64,
     /// The indices below this may be from before a salvage, which can lose topics' names and ordinals.
     pub salvaged_below: u64,
+    /// When the topics began to count on from the floor.
+    pub since: WallTime,
 }
 
 /// What tells the resends of a batch, and of those before it, from new ones.

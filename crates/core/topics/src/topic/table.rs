@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
 use ledger::meta::LimitsVersion;
-use ledger::{LedgerId, ShardId, WallTime};
+use ledger::{LedgerId, ShardId};
 use records::{TopicName, feed};
 
 use super::meter::Meter;
@@ -42,8 +42,6 @@ pub struct Table {
     pub leaps: Option<Leaps>,
     /// What an earlier build has recorded in the place of [`Leaps::salvaged_below`].
     pub formerly_salvaged_below: u64,
-    /// When the last commit that it was loaded from began.
-    pub written_at: WallTime,
 }
 
 /// All the places of a table but one.
