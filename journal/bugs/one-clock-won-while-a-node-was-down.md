@@ -8,7 +8,7 @@
 
 **Fix.** A broker's time comes with the span in which the truth lies if any one machine is wrong, its own included. Whatever can expire is dated by the span's end. Delays end by its start. Limits drop nothing while the start is over a second before the broker's time, and the time gives way to a smaller difference. The span is empty while three machines answer and two of them agree with the broker. Besides, an even number of machines is counted without the broker's own vote, which outvotes as many wrong clocks, and a first time is the median of the answers.
 
-**What is left.** A broker learns that it was frozen only from a comparison. Those now come every 200 ms for each node of the cluster, and at least every 10 s. A broker that still owns shards after a freeze, as the only one does, can date messages by its late time until then.
+**What is left.** A broker learns that it was frozen only from a comparison. Those now come every 200 ms for each node of the cluster, and at least every 10 s. A broker that still owns shards after a freeze, as the only one does, can date messages by its late time until then. The case `expiry/frozen-broker-dates-late` shows that, and is expected to fail. Closing it needs a clock in the storage nodes' replies to appends, which is a new frame.
 
 **Cost.** A broker asks five clocks a second, where one in a small cluster asked fewer than one. While two machines disagree and no third answers, messages expire or end their delays late by the difference, and if the other clock is behind, a subscription waits at an expired message.
 

@@ -428,6 +428,33 @@ CASES |= {"broker-starts-with-a-slow-clock": broker_starts_with_a_slow_clock}
 CASES |= {"device-meets-a-fast-clock": device_meets_a_fast_clock, "slow-clock-is-mended": slow_clock_is_mended}
 
 
+def frozen_broker_dates_late(folder):
+    """The only broker is frozen for an hour, which is played by moving the others' clocks on. An order waits for it to wake."""
+    with members.small_cluster(folder) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        for name in cluster.names("storage"):
+            cluster.environment[name].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+        cluster.must("POST", TTL, 600)
+        client = members.stock_client(cluster.url)
+        client.subscribe("orders", "truck").close()
+        producer, receipts = client.create_producer("orders", batching_enabled=False), []
+        producer.send(b"old")
+        cluster.pause("broker-0")
+        with open(fault, "r+b") as file:
+            file.write(struct.pack("q", 0 if CONTROL else 3600))
+        producer.send_async(b"order", lambda result, _: receipts.append(result))
+        time.sleep(0.2)
+        cluster.resume("broker-0")
+        require(wait_until(lambda: receipts, 60) and receipts == [pulsar.Result.Ok], "the order was not confirmed")
+        time.sleep(5)
+        is_left = "order" in members.drain(client.subscribe("orders", "truck"))
+        return is_left, f"the order {'is left' if is_left else 'has expired'} after 5 of its 600 s"
+
+
+CASES["frozen-broker-dates-late"] = frozen_broker_dates_late
+
+
 def fast_machine_is_cut_off(folder):
     """A broker and a storage node share a clock that is a day ahead. For a time no other node answers."""
     with members.small_cluster(folder) as cluster:
