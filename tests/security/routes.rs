@@ -44,9 +44,12 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
      Administrators, Administrators),
     (TOPIC,
      ". /createMissedPartitions /unload /terminate /truncate /allowBatches /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
-      /internalStats /partitioned-internalStats /lastMessageId /retention /messageTTL /deduplicationEnabled \
+      /internalStats /partitioned-internalStats /lastMessageId /deduplicationEnabled \
       /ledger/0/entry/0 /messageid/0 /backlogSize /permissions /permissions/role /subscriptions /all_subscription/expireMessages/1",
      Administrators, Administrators),
+    // Kafka's producers and consumers read these, under their own tokens.
+    (TOPIC, "/properties /retention /messageTTL", Users, Administrators),
+    (TOPIC, "/kafkaSettings", Administrators, Administrators),
     ("/admin/v2/persistent/port/yard/t/subscription/s",
      ". /properties /skip_all /skip/1 /expireMessages /expireMessages/1 /resetcursor /resetcursor/0 /position/1",
      Administrators, Administrators),
