@@ -3,8 +3,8 @@
 //! A partition takes four bytes in a request, and hundreds once a call has it, with a copy of its topic's name. So a frame's size
 //! does not bound its cost. Nor may a request name a thing twice and get a large answer each time.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::messages as m;
 use kafka_protocol::protocol::StrBytes;
@@ -115,10 +115,22 @@ impl Bounded for m::DescribeConfigsRequest {
     }
 
     fn drop_repeats(&mut self) -> Result<(), Disagreement> {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         self.resources.retain(|it| {
             seen.insert((it.resource_type, it.resource_name.clone(), it.configuration_keys.clone()))
         });
+        Ok(())
+    }
+}
+
+impl Bounded for m::DeleteGroupsRequest {
+    fn items(&self) -> usize {
+        self.groups_names.len()
+    }
+
+    fn drop_repeats(&mut self) -> Result<(), Disagreement> {
+        let mut seen = BTreeSet::new();
+        self.groups_names.retain(|name| seen.insert(name.0.clone()));
         Ok(())
     }
 }
@@ -145,7 +157,6 @@ counted! {
     m::SyncGroupRequest => |it| it.assignments.len(),
     m::LeaveGroupRequest => |it| it.members.len(),
     m::DescribeGroupsRequest => |it| it.groups.len(),
-    m::DeleteGroupsRequest => |it| it.groups_names.len(),
 }
 
 impl Bounded for m::ApiVersionsRequest {}

@@ -173,6 +173,10 @@ fn what_is_named_again_is_answered_once() {
     assert!(administer(&mut rig, "{}").0 < 10);
     assert_eq!(caller.hear::<DescribeConfigsRequest>(&mut rig).results.len(), 1);
 
+    let deletion = kafka_protocol::messages::DeleteGroupsRequest::default();
+    let deletion = deletion.with_groups_names(vec![text("billing").into(); 1000]);
+    assert_eq!(caller.ask(&mut rig, &deletion).results.len(), 1);
+
     request.topics[1].partitions[0].timestamp = -2;
     caller.tell::<ListOffsetsRequest>(&mut rig, &request);
     assert!(!rig.port.open.contains(&caller.client), "its client could not tell the answers apart");
