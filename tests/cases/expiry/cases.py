@@ -455,6 +455,32 @@ def frozen_broker_dates_late(folder):
 CASES["frozen-broker-dates-late"] = frozen_broker_dates_late
 
 
+def doubt_dates_the_future(folder):
+    """Of three machines one is down, and another's clock is a day ahead for some seconds. Both faults end before the last order."""
+    shape = {"meta": 1, "storage": 2, "brokers": 1, "shards": 1, "seats": 2, "write-quorum": 2, "ack-quorum": 1}
+    with members.Cluster(folder, **shape) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        cluster.environment["storage-0"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+        cluster.must("POST", TTL, 2)
+        client = members.stock_client(cluster.url)
+        client.subscribe("orders", "truck").close()
+        producer = client.create_producer("orders")
+        cluster.kill("storage-1")
+        for seconds, order in (0 if CONTROL else 86400, b"during"), (0, b"after"):
+            with open(fault, "r+b") as file:
+                file.write(struct.pack("q", seconds))
+            time.sleep(4)
+            producer.send(order)
+            cluster.up("storage")
+        time.sleep(10)
+        is_left = "after" in members.drain(client.subscribe("orders", "truck"))
+        return not is_left, f"the last order {'is left' if is_left else 'has expired'} after five times its time to live"
+
+
+CASES["doubt-dates-the-future"] = doubt_dates_the_future
+
+
 def fast_machine_is_cut_off(folder):
     """A broker and a storage node share a clock that is a day ahead. For a time no other node answers."""
     with members.small_cluster(folder) as cluster:
