@@ -10,7 +10,7 @@
 
 **What is left.** A broker learns that it was frozen only from a comparison. Those now come every 200 ms for each node of the cluster, and at least every 10 s. A broker that still owns shards after a freeze, as the only one does, can date messages by its late time until then. The case `expiry/frozen-broker-dates-late` shows that, and is expected to fail. Closing it needs a clock in the storage nodes' replies to appends, which is a new frame.
 
-**What the fix has brought.** A tester of the fix found that a late date outlasts the doubt. If only two machines answer and the other's clock is a day ahead, a message is dated a day ahead. A topic's dates never fall, so its later messages get that date too, and neither their time to live nor a retention by age begins before it. The broker cannot tell this from its own freeze: with one machine of three down and one frozen, not even its lease ends. A cap on the span would bring the early expiry back, which is a loss, so the fix stays. The dates should be lowered to the present once the doubt has ended, which has not been tried. The case `expiry/doubt-dates-the-future` is expected to fail.
+**What the fix has brought.** A tester of the fix found that a late date outlasts the doubt. If only two machines answer and the other's clock is a day ahead, a message is dated a day ahead. A topic's dates never fall, so its later messages get that date too, and neither their time to live nor a retention by age begins before it. The broker cannot tell this from its own freeze: with one machine of three down and one frozen, not even its lease ends. A cap on the span would bring the early expiry back, which is a loss, so the fix stays. A restart of the broker ends it, probably because `Entries::stored_before` then goes by the time at which the ledger was closed. So a roll at the end of the doubt may mend it, which has not been tried. The case `expiry/doubt-dates-the-future` is expected to fail.
 
 **Cost.** A broker asks five clocks a second, where one in a small cluster asked fewer than one. While two machines disagree and no third answers, messages expire or end their delays late by the difference, and if the other clock is behind, a subscription waits at an expired message.
 
