@@ -232,6 +232,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A packet ID of level 1 had no digest](an-id-of-level-1-had-no-digest.md)
 - [A page that was given up moved its topic's anchor](a-lost-page-moved-the-anchor.md)
 - [A partition had two names in Kafka's protocol](a-partition-had-two-names-in-kafkas-protocol.md)
+- [A partition's end went back before a commit that had been shown](the-end-went-back-before-a-shown-commit.md)
 - [A partitioned topic was called plain](a-partitioned-topic-was-called-plain.md)
 - [A pattern consumer missed a new topic's first minute](pattern-missed-a-new-topic.md)
 - [A paused producer stayed paused, because its pong came during a commit](a-paused-producer-answered-too-early.md)

@@ -386,3 +386,25 @@ fn known_issue_a_feeds_message_is_found_by_a_time_that_is_minutes_ahead() {
     let found = read_in(&mut rig, &feed, Target::Time(ledger::WallTime(now + 200_000))).0;
     assert_eq!(found.len(), 1, "the search has missed it");
 }
+
+#[test]
+fn the_end_stays_beyond_a_commit_that_was_shown_just_before_a_takeover() {
+    let mut rig = counting();
+    rig.produce(A, producer("p"));
+    let id = rig.begin();
+    rig.ask_all(A, super::transactions::send_in(id, send("p", 7)));
+    rig.pass(100);
+    attach(&mut rig, TOPIC);
+    locate(&mut rig, Target::First);
+    rig.settle();
+    rig.flow(B, 10);
+    rig.end(id, topics::transactions::Ending::Commit).unwrap();
+    assert_eq!(rig.received(B), [7]);
+    rig.crash();
+    attach(&mut rig, TOPIC);
+    locate(&mut rig, Target::End);
+    rig.settle();
+    assert!(matches!(rig.heard(B)[..], [pulsar_wire::Command::Error(_)]), "the end is told in doubt");
+    rig.pass(100);
+    assert_eq!(read(&mut rig, Target::End), (vec![], 1));
+}

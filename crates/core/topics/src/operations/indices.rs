@@ -135,6 +135,14 @@ pub fn locate(
     let Party::Consumer(id) = party else {
         return cx.events.emit(address, Event::Located(request_id, Located { scale, index: end, end }));
     };
+    // The last owner may have shown a commit without saving it, and the end must not go back before that.
+    let is_unheard = |id| {
+        shard.participant.as_ref().and_then(|it| it.shares.get(&id)).is_some_and(|it| it.status.is_none())
+    };
+    if target == Target::End && topic.transactions().any(is_unheard) {
+        let refusal = RefusalKind::TryAgain.because("a transaction's coordinator has yet to answer");
+        return cx.events.emit(address, Event::Refused(request_id, refusal));
+    }
     let (wanted, from) = match target {
         Target::First | Target::Time(_) => (0, chain.start()),
         Target::End | Target::NewFirst(None) => (0, chain.readable_end()),
