@@ -17,6 +17,6 @@
 
 At first `compact` used that value too, and a tester found that its end then gave a topic the limit that it had been created without. What only that policy lifts now has the value `SUSPENDED`.
 
-**What it costs.** The admin API has one more route, `kafkaSettings`. Setting one limit on a topic that exists no longer lifts the other limit that it inherits. A topic whose time to live an earlier build has set to 0 keeps that.
+**What it costs.** The admin API has one more route, `kafkaSettings`. Setting one limit on a topic that exists no longer lifts the other limit that it inherits. A topic whose time to live an earlier build has set to 0 keeps that. One that such a build has compacted goes on keeping everything when that policy ends, until its limits are set again.
 
 **Tests.** Those of `records::kafka_settings`, `a_topic_is_created_with_its_retention_in_one_write_and_deleting_it_refunds_both` and `of_two_changes_of_kafkas_settings_at_once_neither_undoes_the_other`.

@@ -396,6 +396,7 @@ mod tests {
     fn a_static_leader_that_returns_assigns_again() {
         let mut group = pair();
         group.join(member("a2", Some("first")), true, "consumer", at(1)).unwrap();
+        assert_eq!(group.check("a", Some("first"), 7, at(1)), Err(Code::FencedInstanceId));
         assert_eq!(["a2", "b"].map(|id| group.await_generation(id, None, at(1))), [Ok(false), Ok(true)]);
         assert_eq!((group.group().generation, group.group().members[0].id.as_str()), (8, "a2"));
     }
