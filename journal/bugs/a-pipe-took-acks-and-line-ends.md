@@ -8,6 +8,8 @@
 
 **Fix.** A consumer that acks shrinks its pipe to one page, which makes it writable exactly when it is empty, and waits for that after each message (`terminal/pipe.rs`). The patience counts only the time spent waiting for a broker. The input is read with the standard library's `lines`, and a line that is ambiguous stops the command after the earlier ones are stored. `--raw` keeps the old reading.
 
+A second tester found that two such commands in one pipe took each other's bytes for a reader that had gone. Room in the pipe now counts as proof by itself.
+
 **What is left.** A program that reads a message and then dies has still taken it. A socket as standard output gives no such signal, so there a write counts as before.
 
 **Cost.** With `--subscription` into a pipe, each message costs two more system calls and a switch between the programs.

@@ -8,6 +8,8 @@
 
 **Fix.** A number stays text until the schema calls it a double, or a double spells it exactly (`records/src/avro/json.rs`). The command reads messages as Kafka's fetches do, through `Part`, and `Part::time` dates them for both. A line has the event time and the marks. A reader creates nothing.
 
+A second tester found that a range still passed over a whole batch by its entry's time, which can be earlier than a record's. Every record of Kafka's is now judged by its own.
+
 **Elsewhere.** The console shares that decoder. It counted commas inside strings as values. Avro's decimals of over 16 bytes came out as hexadecimal, its strings were mended in silence if they were not UTF-8, and its names were cut at 64 characters. All four are mended.
 
 **Rejected.** The parser's feature `arbitrary_precision` would have changed how every other crate reads JSON.

@@ -200,10 +200,9 @@ impl Consumer<'_> {
         if used >= PERMITS / 2 {
             self.grant(handle, used);
         }
-        // No message of an entry is later than the entry, but Kafka's can be earlier.
+        // Each of Kafka's records has a time of its own.
         let times = self.args.span.times();
-        let is_too_late = !metadata.is_kafkas() && metadata.publish_time >= times.end;
-        if !is_wanted || metadata.publish_time < times.start || is_too_late {
+        if !is_wanted || !(metadata.is_kafkas() || times.contains(&metadata.publish_time)) {
             return Ok(());
         }
         let Some(plain) = body.uncompressed(&metadata).filter(|_| metadata.chunk.is_none()) else {

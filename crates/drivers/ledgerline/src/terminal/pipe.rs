@@ -37,8 +37,9 @@ impl<End: AsFd> Pipe<End> {
 
     /// Fails as a write would, if the reader has gone and left some of it.
     pub fn wait_until_read(&self) -> io::Result<()> {
-        self.wait_for_room()?;
-        if ioctl_fionread(&self.0)? == 0 { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
+        // Once it has been empty, any bytes in it are another writer's.
+        let is_read = self.wait_for_room()? || ioctl_fionread(&self.0)? == 0;
+        if is_read { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
     }
 
     /// Returns whether it still has a reader.
@@ -54,6 +55,18 @@ mod tests {
     use std::io::{Read, Write};
 
     use super::*;
+
+    #[test]
+    fn another_writer_is_not_taken_for_a_reader_that_has_gone() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let writers = [writer.try_clone().unwrap(), writer].map(|end| {
+            let mut pipe = Pipe::of(end).unwrap().unwrap();
+            move || (0..5000).try_for_each(|_| pipe.0.write_all(b"x").and_then(|()| pipe.wait_until_read()))
+        });
+        let writers = writers.map(thread::spawn);
+        assert_eq!(io::copy(&mut reader, &mut io::sink()).unwrap(), 10_000);
+        assert!(writers.into_iter().all(|writer| writer.join().unwrap().is_ok()));
+    }
 
     #[test]
     fn a_line_counts_only_once_it_has_been_read() {
