@@ -12,4 +12,6 @@
 
 A dead first host in a service URL also failed every step, and now each host is tried.
 
+**A loss that the fourth fix brought.** A second tester found that `finish` then set the namespace's time to live before the topics' own longer ones, and the target dropped up to 151 of 250 unacked messages in between. The topics' now come first, and the namespace's are lifted again before any topic's are. `migration/mistakes-between-clusters` checks the lifting. The order is a race, which only the tester's script shows.
+
 **Cost.** The pause has about six more requests for each topic, and one more under an evicting quota. That was not timed.

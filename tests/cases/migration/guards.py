@@ -84,6 +84,9 @@ def mistakes(home, away):
     mixed.admin_url = home.admin_url.replace("127.0.0.1", "localhost")
     must_refuse("leads to the source", "copy", home, mixed, *leave)
     must_migrate("copy", home, away, *leave)
+    # So it is after a finish that was killed at its very end.
+    away.must("POST", f"namespaces/{NAMESPACE}/messageTTL", 86400)
+    must_migrate("copy", home, away, *leave)
     expect("the time to live while copying", away.must("GET", f"namespaces/{NAMESPACE}/messageTTL") or 0, 0)
     expect("a topic's cap while copying", away.must("GET", f"persistent/{NAMESPACE}/scans/maxConsumers"), None)
     must_refuse("Are the two sides swapped", "copy", away, home)

@@ -137,11 +137,12 @@ fn hand_over(
     if let Some(limit) = situation.policies.evicting_quota(findings) {
         crew.each("Weighing", &all, |name, _| check_backlog(job, name, limit))?;
     }
+    // A topic's own time to live may be longer than its namespace's, so it comes first.
+    job.enforce_outlines(&outlines)?;
     crew.insist(|| {
         situation.policies.set_labels_and_grants(target, findings)?;
         job.enforce(&situation.policies)
     })?;
-    job.enforce_outlines(&outlines)?;
     Ok(moved)
 }
 

@@ -123,6 +123,8 @@ impl Job {
         if outlines.is_empty() {
             return Ok(());
         }
+        // A finish that was interrupted may have put the namespace's into force, which must not take their place.
+        self.crew.insist(|| self.enforce(&Policies::while_copying()))?;
         let with_policies = self.crew.insist(|| present.with_policies(&self.target))?;
         let build = |name: &str| {
             let may_have_policies = with_policies.as_ref().is_none_or(|all| all.contains(name));
