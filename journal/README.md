@@ -19,7 +19,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 | Under stress | [a takeover's cost](takeover-cost.md), [turns at a clean stop](turns-at-a-clean-stop.md), [balancer](balancer.md), [overload](overload.md), [the drills on a quiet machine](quiet-drills.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [reading ahead](reading-ahead.md), [deliveries first](deliveries-first.md), [the pace before it](backlog-pace.md) |
 | Speed and size | [baseline](baseline.md), [where the time goes](where-the-time-goes.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [the gateway](gateway.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md), [a core for each lane](own-cores.md), [the courier](courier.md), [two stalls](warm-memory.md), [a lane's last microseconds](lanes-last-microseconds.md), [prefetches that arrive](prefetches-that-arrive.md), [a build that follows a profile](profile-guided-build.md), [returning clients](returning-clients.md), [many topics](many-topics.md) |
 | Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [migration](migration.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [exporting](exporting.md), [stuck consumers](stuck-consumers.md), [the PROXY protocol](proxy-protocol.md), [retired keys and truncation](operators-last-calls.md), [the roster and the chart's job](roster.md), [security](security.md), [certificates](certificates.md), [logins](logins.md), [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
-| How we know | [the steps of a send](the-steps-of-a-send.md), [three tiers](three-tiers.md), [layers](layers.md), [three layers of a broker](three-layers.md), [a borrowed lane, and `control`](control.md), [the topics crate](topics-crate.md), [simulator](simulator.md), [finite capacity](finite-capacity.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md), [checks that can fail](mutants.md), [bugs of haste](bugs-of-haste.md), [an attack with real clients](attack-with-real-clients.md), [the promise check's first runs](promise-check.md), [its loose spots](promise-check-loose-spots.md) |
+| How we know | [the steps of a send](the-steps-of-a-send.md), [three tiers](three-tiers.md), [layers](layers.md), [three layers of a broker](three-layers.md), [a borrowed lane, and `control`](control.md), [the topics crate](topics-crate.md), [simulator](simulator.md), [its groups and outages](widened-simulator.md), [finite capacity](finite-capacity.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md), [checks that can fail](mutants.md), [bugs of haste](bugs-of-haste.md), [an attack with real clients](attack-with-real-clients.md), [the promise check's first runs](promise-check.md), [its loose spots](promise-check-loose-spots.md) |
 
 ## Records
 

@@ -30,7 +30,7 @@ Those who carry telemetry into billing mostly run Kafka's clients and tools, and
 
 ## What is checked, and where
 
-The simulator has two idempotent producers and two groups in one seed of sixteen, or in all with `--kafka`. Rules that need a particular order of events have a test in `crates/core/kafka/tests` that plants their bug. The family `kafka` runs three real clients through kills.
+The simulator has [producers, groups and their admins](widened-simulator.md) in one seed of sixteen, or in all with `--kafka`. Rules that need a particular order of events have a test in `crates/core/kafka/tests` that plants their bug. The family `kafka` runs three real clients through kills.
 
 ## What other clients pay
 

@@ -352,6 +352,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A shard's waiting attaches took quadratic time](a-shards-waiting-attaches-took-quadratic-time.md)
 - [A share missed a new topic's first messages, if a new member came before an old one](a-newcomer-began-a-share-too-late.md)
 - [A Shared consumer of Go's missed messages after a seek to an ID](shared-go-seeker-missed-messages.md)
+- [A Shared subscription that had caught up waited for the bucket](a-shared-subscription-waits-for-the-bucket.md)
+- [A simulated worker kept a stale copy, and never finished](a-simulated-worker-kept-a-stale-copy.md)
 - [A single certificate could not be revoked](a-certificate-could-not-be-revoked.md)
 - [A site that was handed over still took a change of limits](a-limit-was-lifted-at-the-old-site.md)
 - [A site that was put back forgot its hand-over](a-site-that-was-put-back-forgot-its-hand-over.md)

@@ -8,4 +8,4 @@
 
 **Proposed fix.** A read that has failed or is overdue must hold nothing that others need. Give its reservation back, and take it again at the next try.
 
-**Test.** The case `archive/outage-stops-backlogs-on-the-disks`, which is expected to fail.
+**Test.** The case `archive/outage-stops-backlogs-on-the-disks`, and `known_issue_a_reader_that_waits_for_the_bucket_holds_up_nobody` in the simulator. Both are expected to fail.

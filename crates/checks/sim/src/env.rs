@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledger::Time;
 use strum::EnumIter;
+use topics::admin::{Outcome, RequestId};
 
 use crate::agenda::Agenda;
 use crate::aside::Look;
@@ -29,6 +30,8 @@ pub enum Event {
     /// The end of a broker's look at the others.
     Look(Box<Look>),
     Change(Box<changes::Step>),
+    /// A lane has answered the inspector of Kafka's holds.
+    Inspected(RequestId, Box<Outcome>),
     Backup(Box<crate::backup::Step>),
     Lease(Box<limits_lease::Step>),
     /// The watch of this broker's mirror delivers.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use probe::Bug;
-use sim::{Bottleneck, Drill, Fault, Report, Run, Soak};
+use sim::{Bottleneck, Drill, Fault, Outage, Report, Run, Soak};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,6 +74,10 @@ struct Args {
     /// Have every disk carry only half of the load, in place of all other faults.
     #[arg(long, conflicts_with = "compare_paths")]
     overload: bool,
+    /// Demand progress while etcd or the bucket stays away: metadata, bucket, history or crowded-history.
+    /// Odd seeds have Kafka's clients.
+    #[arg(long, conflicts_with = "compare_paths")]
+    outage: Option<Outage>,
     /// Give every lane so little elastic memory that its namespaces use it up.
     #[arg(long, conflicts_with = "compare_paths")]
     short_of_memory: bool,
@@ -83,6 +87,13 @@ impl Args {
     fn way_to_run(&self) -> fn(Run) -> Report {
         if self.compare_paths {
             Run::compare_paths
+        } else if let Some(outage) = self.outage {
+            match outage {
+                Outage::Metadata => |run| run.during(Outage::Metadata).execute(),
+                Outage::Bucket => |run| run.during(Outage::Bucket).execute(),
+                Outage::History => |run| run.during(Outage::History).execute(),
+                Outage::CrowdedHistory => |run| run.during(Outage::CrowdedHistory).execute(),
+            }
         } else if self.overload {
             |run| Run { drill: Some(Drill::Overload(Bottleneck::AllDisks)), ..run }.execute()
         } else if self.short_of_memory {

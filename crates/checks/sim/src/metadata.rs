@@ -93,6 +93,10 @@ impl Question {
             .then(|| self.caller.address.host.number())
     }
 
+    pub fn is_probe(&self) -> bool {
+        matches!(&self.inquiry, Inquiry::Broker(_, request) if matches!(**request, MetaRequest::ReadShard(_)))
+    }
+
     /// Tells its caller that the store has not answered.
     pub fn turn_away(self, env: &mut Env) {
         let answer = Answer { caller: self.caller, finding: self.inquiry.unanswered() };
@@ -128,6 +132,8 @@ pub struct Metadata {
     write_quorum: usize,
     /// The chance that a caller hears "unknown" from a store that is up.
     pub flakiness: f64,
+    /// Whether it answers no owner that asks for its shard's record, as one does before a roll.
+    pub turns_probes_away: bool,
     pub interruptions: Interruptions,
     /// Copies of the store, each with the one broker that uses it.
     pub copies: BTreeMap<Incarnation, MemoryStore>,
@@ -194,6 +200,7 @@ impl Metadata {
             dice,
             write_quorum: settings.replication.write_quorum(),
             flakiness,
+            turns_probes_away: false,
             interruptions: Interruptions::none(),
             copies: BTreeMap::new(),
             rehearsing: None,

@@ -12,6 +12,7 @@ use topics::admin::{Request, Verb};
 
 use crate::disk::Platter;
 use crate::host::Host;
+use crate::kafka::KafkaClients;
 use crate::scenario::NAMESPACE;
 use crate::storage::Storage;
 use crate::trace::note;
@@ -99,7 +100,8 @@ impl World {
                 topics.extend(names.find(|name| ShardId::of_topic(name, shards) == key.shard));
             }
         }
-        let subscriptions = checker.subscription_names();
+        let mut subscriptions = checker.subscription_names();
+        subscriptions.extend(self.kafka.iter().flat_map(KafkaClients::subscriptions));
         for topic in topics.iter().map(|topic| TopicName::parse(topic).expect("the name is well formed")) {
             if self.given_retention.insert(topic.clone()) {
                 self.metadata.store.set_retention(&topic.path(), self.scenario.retention);

@@ -20,6 +20,7 @@ use crate::fault::{Fault, Script};
 use crate::interruptions::Interruptions;
 use crate::kafka::KafkaClients;
 use crate::mirrors::Mirrors;
+use crate::outage::Outage;
 use crate::routing::Routing;
 use crate::scenario::Scenario;
 use crate::trace::Fingerprint;
@@ -91,6 +92,8 @@ pub struct Run {
     pub interrupts_requests: bool,
     /// Whether every disk fills up in the middle of the run.
     pub fills_disks: bool,
+    /// What stays away while everyone must be served.
+    pub outage: Option<Outage>,
     /// It must make no difference. The seeds take each way in turn.
     pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
@@ -136,8 +139,14 @@ impl Run {
             is_upgraded: seed >= FIXED_SEEDS && seed % 11 < UPGRADES_IN_ELEVEN,
             interrupts_requests: seed >= FIXED_SEEDS && seed % INTERRUPTIONS_EVERY < 8,
             fills_disks: false,
+            outage: None,
             traced: false,
         }
+    }
+
+    /// The same with an outage, and with Kafka's clients if the seed is odd.
+    pub fn during(self, outage: Outage) -> Self {
+        Self { outage: Some(outage), has_kafka: self.seed % 2 == 1, ..self }
     }
 
     /// Runs it with the flat path off, taken at random, and on. It fails if any of those does, or if they differ.
@@ -163,6 +172,7 @@ impl Run {
         let has_feed = feed_dice.chance(FEED_SHARE);
         let mut scenario = match self.drill {
             Some(drill) => Scenario::draw_drill(drill, &mut dice.fork()),
+            None if self.outage.is_some() => Scenario::draw_checkable(&mut dice.fork()),
             None if has_feed && feed_dice.chance(0.15) => Scenario::draw_for_feed(&mut dice.fork()),
             None => Scenario::draw(&mut dice.fork()),
         };
@@ -178,6 +188,7 @@ impl Run {
             scenario =
                 Scenario { faults: faults.into(), drill: None, script: None, is_doomed: false, ..scenario };
         }
+        self.outage.into_iter().for_each(|outage| scenario.set_up_outage(outage));
         if self.fills_disks {
             scenario = scenario.into_full();
         }
@@ -200,7 +211,8 @@ impl Run {
             .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
         let routes = billing.is_none() && (self.routes || self.bug.is_some_and(Bug::needs_compaction));
         let routing = routes.then(|| Routing::draw(&mut scenario, Dice::new(!self.seed)));
-        let has_bucket = self.has_bucket || self.bug.is_some_and(Bug::needs_bucket);
+        let lacks_bucket = self.outage.is_some_and(Outage::is_of_bucket);
+        let has_bucket = self.has_bucket || lacks_bucket || self.bug.is_some_and(Bug::needs_bucket);
         let bucket = (has_bucket && scenario.drill.is_none() && scenario.script.is_none())
             .then(|| FaultyBucket::draw(&mut scenario, Dice::new(self.seed.rotate_left(16))));
         if self.has_far_rack
@@ -208,6 +220,7 @@ impl Run {
             && matches!(billing, Some(Some(_)))
             && !self.is_upgraded
             && !self.fills_disks
+            && self.outage.is_none()
         {
             scenario.set_up_far_rack();
         }
@@ -237,7 +250,7 @@ impl Run {
             world.scenario.has_schemas.then(|| Mirrors::new(Dice::new(self.seed.rotate_left(40))));
         world.billing = billing.flatten();
         world.routing = routing.flatten();
-        if world.billing.is_some() && world.env.bucket.is_some() {
+        if world.billing.is_some() && world.env.bucket.is_some() && self.outage.is_none() {
             world.backup = Some(Backup::new(Dice::new(self.seed.rotate_left(24) ^ 0xbac)));
         }
         // A restore goes back in time, and the devices would not.

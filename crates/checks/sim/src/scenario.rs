@@ -20,6 +20,7 @@ use crate::fault::{Fault, Script};
 use crate::growth::STEADY_PRODUCERS;
 use crate::layout::Layout;
 use crate::network::Weather;
+use crate::outage::Outage;
 use crate::sickness::Sickness;
 
 pub const NAMESPACE: &str = "public/default";
@@ -80,6 +81,8 @@ pub struct Scenario {
     pub seekers: Option<Kind>,
     /// The reserve, if every disk is to fill up to it in the middle of the run.
     pub full_reserve: Option<u64>,
+    /// No seed draws it.
+    pub outage: Option<Outage>,
 }
 
 impl Scenario {
@@ -91,7 +94,7 @@ impl Scenario {
         Self::draw_checkable(dice).into_rebuilt()
     }
 
-    fn draw_checkable(dice: &mut Dice) -> Self {
+    pub fn draw_checkable(dice: &mut Dice) -> Self {
         let mut usual = Self::draw_usual(dice);
         // Only then can the checker tell what has expired.
         if usual.retention.is_some_and(|retention| retention.ttl_seconds.is_some()) {
@@ -344,6 +347,7 @@ impl Scenario {
             is_crowded: false,
             seekers: None,
             full_reserve: None,
+            outage: None,
         }
     }
 }

@@ -186,6 +186,16 @@ impl Workload {
         client
     }
 
+    /// A stranger who comes late, and publishes a little in every topic.
+    pub fn latecomer(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
+        let mut client = self.client(number, env, scenario);
+        for (topic, name) in scenario.topics.iter().enumerate() {
+            let plan = self.producer(topic, 9, false, scenario);
+            client.add(self.next_id(), name.clone(), Role::Producer(Producer::new(plan)), Time(0));
+        }
+        client
+    }
+
     fn next_id(&mut self) -> u64 {
         self.handlers += 1;
         self.handlers

@@ -117,6 +117,7 @@ impl World {
                 .store
                 .set_retention(POSITIONS.trim_start_matches("persistent://"), Some(routing.retention));
         }
+        self.kafka.iter().for_each(|kafka| kafka.create_topic(&self.metadata.store));
         if self.scenario.restores_metadata() {
             self.prepare_restore();
         }
@@ -156,6 +157,7 @@ impl World {
         if let Some(drill) = self.scenario.drill {
             self.drill(drill);
         }
+        self.begin_outage();
         self.schedule_strike();
         self.nemesis.rage_until(self.env.now() + self.scenario.duration);
         if self.scenario.full_reserve.is_some() {
@@ -205,6 +207,7 @@ impl World {
         self.demand("after the last power cut", Self::unserved);
         self.ask_for_drops();
         self.demand_as(Promise::NeverLost, "at the end", |world| world.env.checker.first_unfed());
+        self.end_outage();
         self.demand_within(PATIENCE_FOR_RETENTION, Promise::Progress, "with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
@@ -221,7 +224,7 @@ impl World {
         self.clients.iter_mut().for_each(Client::wind_down);
         self.billing.iter_mut().for_each(Billing::wind_down);
         self.fleet.iter_mut().for_each(Fleet::wind_down);
-        self.kafka.iter_mut().for_each(KafkaClients::wind_down);
+        self.kafka.iter_mut().for_each(|kafka| kafka.wind_down(self.env.now()));
         self.routing.iter_mut().for_each(Routing::wind_down);
     }
 
@@ -309,6 +312,9 @@ impl World {
             Event::Question(it) if it.signer().is_some_and(|node| !self.reinstate_catalogue(node)) => {
                 return it.turn_away(&mut self.env);
             }
+            Event::Question(it) if self.metadata.turns_probes_away && it.is_probe() => {
+                return it.turn_away(&mut self.env);
+            }
             event => event,
         };
         let env = &mut self.env;
@@ -335,7 +341,7 @@ impl World {
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
-                Host::Client(FIRST_KAFKA..) => self.kafka.as_mut().expect("it has hosts").tick(env, host),
+                Host::Client(FIRST_KAFKA..) => self.tick_kafka(host),
                 Host::Client(FIRST_DEVICE..) => self.fleet.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(FIRST_HOST..) => self.billing.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(DEPOT..) => self.routing.as_mut().expect("it has hosts").tick(env, host),
@@ -349,6 +355,9 @@ impl World {
             Event::Change(step) => self.on_change_step(*step),
             Event::Backup(step) => self.on_backup_step(*step),
             Event::Look(look) => self.end_look(*look),
+            Event::Inspected(id, outcome) => {
+                self.kafka.as_mut().expect("it has asked").on_inspected(env, id, *outcome)
+            }
             Event::Question(question) => {
                 if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {
                     self.check_release(key, &before, &after);

@@ -143,6 +143,15 @@ pub enum Bug {
     /// A commit is answered before it is durable.
     #[strum(props(needs = "kafka"))]
     CommitBeforeSaved,
+    /// A group's hold is loosened or ended before the commit or the deletion that allows it is durable.
+    #[strum(props(caught_by = "the_seeds_notice_a_hold_that_passes_its_offset"))]
+    HoldLoosenedBeforeDurable,
+    /// A home's new owner does not bring the holds in line with the records that it finds.
+    #[strum(props(caught_by = "the_seeds_notice_a_hold_that_stays_behind"))]
+    SuccessorLeavesHolds,
+    /// An owner begins a roll although the metadata store has not answered its probe, and so confirms nothing without that.
+    #[strum(props(caught_by = "a_roll_that_waits_for_etcd_is_noticed"))]
+    RollWithoutProbe,
     /// A home that has been deposed tells a group's offsets.
     #[strum(props(caught_by = "offsets_are_told_only_after_a_barrier"))]
     OffsetsWithoutBarrier,

@@ -350,6 +350,11 @@ impl Worker {
                 audit.on_hidden(scan);
             } else if !self.inbox.iter().any(|item| item.0 == scan) {
                 self.inbox.push_back(Item(scan, slot));
+            } else if self.kind.is_go() && papers.len() > 1 && audit.is_winding_down {
+                // Go's ack of the stale copy may name a message that was aborted, and be refused. A worker that kept only
+                // that copy would leave a gap in the fresh delivery too, and so in every later one, as no real queue does.
+                self.inbox.retain(|item| item.0 != scan);
+                self.inbox.push_back(Item(scan, slot));
             }
         }
     }

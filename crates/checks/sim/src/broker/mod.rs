@@ -29,6 +29,9 @@ use crate::network::{Packet, Socket};
 use crate::scenario::Scenario;
 use crate::trace::note;
 
+/// The ID of a request whose outcome nobody awaits.
+const UNHEEDED: admin::RequestId = admin::RequestId(0);
+
 pub struct Broker {
     pub host: Host,
     pub clock: Clock,
@@ -276,9 +279,13 @@ impl Broker {
         let passed: Vec<_> =
             thread.server.lane.posts().filter_map(|post| thread.wiring.post(env, post)).collect();
         // Simulated brokers have no admin API on which to call each other.
-        let relays: Vec<_> = thread.server.lane.relays().map(|(id, _)| id).collect();
+        let relays: Vec<_> = thread.server.lane.relays().collect();
         let deadline = if relays.is_empty() { deadline } else { now.time };
-        for id in relays {
+        for (id, request) in relays {
+            // No partition that clients use has been added by a growth, so it has nothing to inherit.
+            if request.verb == admin::Verb::Inherit {
+                thread.handle(env, now, Input::Cluster(lane::Input::Admin(UNHEEDED, request)));
+            }
             thread.handle(env, now, Input::Cluster(lane::Input::Relayed(id, admin::Outcome::Interrupted)));
         }
         for (id, outcome) in thread.server.lane.admin_outcomes() {
@@ -286,6 +293,10 @@ impl Broker {
             if changes::Step::claims(id) {
                 env.agenda
                     .after(Duration::ZERO, Event::Change(Box::new(changes::Step::Outcome(id, outcome))));
+            } else if id == UNHEEDED {
+                continue;
+            } else if crate::kafka::is_inspection(id) {
+                env.agenda.after(Duration::ZERO, Event::Inspected(id, Box::new(outcome)));
             } else {
                 env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
             }

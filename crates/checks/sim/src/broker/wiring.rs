@@ -270,7 +270,7 @@ impl kafka::Sockets for Port<'_> {
     }
 
     fn administer(&mut self, _: (ClientId, u64), _: Option<&str>, _: kafka::AdminRequest) -> bool {
-        unreachable!("no simulated client of Kafka's is an admin")
+        unreachable!("no simulated client of Kafka's administers topics")
     }
 }
 

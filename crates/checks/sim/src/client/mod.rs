@@ -225,6 +225,14 @@ impl Client {
         })
     }
 
+    /// The same, of its producers.
+    pub fn unreceipted(&self) -> Option<String> {
+        self.handlers.iter().find_map(|handler| {
+            let Role::Producer(producer) = &handler.role else { return None };
+            Some(format!("{} of {} on {} {}", handler.id, self.host, handler.topic, producer.unfinished()?))
+        })
+    }
+
     pub fn tick(&mut self, env: &mut Env) {
         for socket in self.links.keep_alive(env) {
             self.on_closed(env, socket);

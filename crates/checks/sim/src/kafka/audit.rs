@@ -1,59 +1,124 @@
-//! What all of Kafka's clients have been told about their topic.
+//! What all of Kafka's clients have been told, and what they are to do next.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
-use bytes::Bytes;
+use ledger::{ShardId, Time};
+use records::TopicName;
+use topics::groups::home_of;
 
-use crate::check::ensure;
+use super::TOPIC;
+use super::offsets::Offsets;
+use super::records::Records;
+use crate::env::Env;
+use crate::scenario::{NAMESPACE, Scenario};
 
-/// The shortest leap of the offsets. No run has a thousandth as many records.
-const LEAP_MIN: i64 = 10 << 23;
-
-/// A record by its producer, and that one's number for it.
-pub type Scan = (usize, i32);
-
-pub fn value_of((producer, number): Scan) -> Bytes {
-    format!("{producer} {number}").into()
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Busy,
+    /// Nobody uses a group, since any call could mend a hold. The holds must come to equal the offsets by themselves.
+    Settling,
+    /// Only the admins read the offsets, which must be just what is held.
+    Comparing,
+    /// The members read to the end and commit that, and no backlog may be left.
+    Draining,
 }
 
-pub fn scan_in(value: &[u8]) -> Option<Scan> {
-    let (producer, number) = str::from_utf8(value).ok()?.split_once(' ')?;
-    Some((producer.parse().ok()?, number.parse().ok()?))
-}
-
-#[derive(Default)]
 pub struct Audit {
-    by_offset: BTreeMap<i64, Scan>,
-    by_scan: BTreeMap<Scan, i64>,
-    pub is_winding_down: bool,
+    pub phase: Phase,
+    since: Time,
+    pub partitions: Vec<Records>,
+    pub groups: Vec<Offsets>,
+    /// Until when each group's members stay away.
+    pub holidays: Vec<Time>,
+    has_retention: bool,
+    time_to_live: Option<Duration>,
+    evicts: bool,
+    restores: bool,
 }
 
 impl Audit {
-    /// A receipt or a fetch has shown a record at this offset.
-    pub fn note(&mut self, offset: i64, scan: Scan) {
-        let first = *self.by_offset.entry(offset).or_insert(scan);
-        ensure!(first == scan, Order, "the offset {offset} names both {first:?} and {scan:?}");
-        let place = *self.by_scan.entry(scan).or_insert(offset);
-        ensure!(place == offset, StoredOnce, "{scan:?} is at both {place} and {offset}");
-        let offset_of = |step| self.by_scan.get(&(scan.0, scan.1 + step)).copied();
-        ensure!(
-            offset_of(-1).is_none_or(|before| before < offset)
-                && offset_of(1).is_none_or(|after| after > offset),
-            Order,
-            "{scan:?} at {offset} is out of its producer's order"
-        );
+    /// With no partitions the topic is a plain one.
+    pub fn new(scenario: &Scenario, partitions: u32, groups: usize) -> Self {
+        let (topic, shards) = (TopicName::parse(TOPIC).expect("it is well formed"), scenario.settings.shards);
+        let name_of = |index| topic.partition(index).ok().filter(|_| partitions > 0).unwrap_or(topic.clone());
+        let partitions =
+            Vec::from_iter((0..partitions.max(1)).map(|index| Records::new(name_of(index), scenario)));
+        let offsets_of = |number| {
+            let group = format!("group-{number}");
+            let home = home_of(&format!("{NAMESPACE}/{group}"));
+            Offsets::new(group, ShardId::of_topic(&home.to_string(), shards), partitions.len())
+        };
+        Self {
+            phase: Phase::Busy,
+            since: Time(0),
+            groups: (0..groups).map(offsets_of).collect(),
+            holidays: vec![Time(0); groups],
+            partitions,
+            has_retention: scenario.retention.is_some(),
+            time_to_live: scenario.retention.and_then(|it| it.ttl_seconds).map(Duration::from_secs),
+            evicts: scenario.evicts(),
+            restores: scenario.restores_metadata(),
+        }
     }
 
-    /// The offset after the last record that anybody has been shown.
-    pub fn end(&self) -> i64 {
-        self.by_offset.last_key_value().map_or(0, |(offset, _)| offset + 1)
+    /// Notes the shards that a restore has set back. A rebuild excuses nothing.
+    pub fn note_losses(&mut self, env: &Env) {
+        let has_lost = |shard| self.restores && env.checker.has_strayed(shard);
+        for (index, records) in self.partitions.iter_mut().enumerate().filter(|(_, it)| has_lost(it.shard)) {
+            records.has_lost = true;
+            self.groups.iter_mut().for_each(|group| group.on_lost(index));
+        }
+        self.groups.iter_mut().for_each(|group| group.has_lost |= has_lost(group.home));
     }
 
-    /// A consumer has been led from one offset to another without a record. Retention may have taken what lies before
-    /// `released`. Otherwise offsets leap only where something may be lost, as after a roll call without its nodes.
-    pub fn check_gap(&self, gap: std::ops::Range<i64>, released: i64) {
-        let held = gap.start.max(released).min(gap.end)..gap.end;
-        let is_leap = gap.end - gap.start >= LEAP_MIN && self.by_offset.range(held.clone()).next().is_none();
-        ensure!(held.is_empty() || is_leap, NeverLost, "a consumer is led over the offsets {held:?}");
+    /// A member of this group has been led over these offsets.
+    pub fn check_gap(&self, group: usize, partition: usize, gap: Range<i64>, now: Time) {
+        let records = &self.partitions[partition];
+        if gap.is_empty() || !self.has_retention {
+            return records.check_gap(gap, 0);
+        }
+        let holds = self.groups[group].holds_since(partition).filter(|_| !self.evicts);
+        let kept_from = holds.map_or(i64::MAX, |(since, released)| {
+            let expired = self.time_to_live.map_or(0, |it| now.0.saturating_sub(it.as_micros() as u64));
+            records.younger_than(since.max(Time(expired))).max(released)
+        });
+        records.check_gap(gap, kept_from);
+    }
+
+    pub fn enter(&mut self, phase: Phase, now: Time) {
+        (self.phase, self.since) = (phase, now);
+    }
+
+    /// Goes on to the next phase, if the present one lacks nothing.
+    pub fn advance(&mut self, now: Time) {
+        match self.phase {
+            Phase::Settling if self.lack().is_none() => self.enter(Phase::Comparing, now),
+            Phase::Comparing if self.lack().is_none() => self.enter(Phase::Draining, now),
+            _ => {}
+        }
+    }
+
+    pub fn unfinished(&self) -> Option<String> {
+        let lack = self.lack().or((self.phase != Phase::Draining).then(String::new))?;
+        Some(format!("while Kafka's groups are {:?}, {lack}", self.phase))
+    }
+
+    fn lack(&self) -> Option<String> {
+        self.groups.iter().find_map(|group| {
+            let unequal = group.first_unequal(self.since, self.phase != Phase::Settling);
+            unequal.or_else(|| self.backlog_of(group).filter(|_| self.phase == Phase::Draining))
+        })
+    }
+
+    fn backlog_of(&self, group: &Offsets) -> Option<String> {
+        self.partitions.iter().enumerate().find_map(|(index, records)| {
+            let (told, end, look) =
+                (group.last_told(index), records.end(), group.look_since(index, self.since));
+            let is_read = told.is_some_and(|told| told >= end || records.has_lost);
+            (!is_read || look.is_none_or(|look| look.backlog > 0)).then(|| {
+                format!("{} has committed {told:?} of {end} in {index}, and has {look:?}", group.group)
+            })
+        })
     }
 }

@@ -1,154 +1,192 @@
-//! A client's one connection, which it gives up at any error. It then asks any lane where to go.
+//! A client's connection to one leader or coordinator, and the search for that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError;
-use kafka_protocol::messages::{FindCoordinatorRequest, MetadataRequest};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::{ApiKey, FindCoordinatorRequest, MetadataRequest};
 use kafka_protocol::protocol::Request;
 use ledger::Time;
 use rig::kafka;
 
 use super::TOPIC;
-use crate::check::ensure;
+use super::codes::{Reaction, reaction_to};
+use crate::check::{ensure, violated};
 use crate::dice::Dice;
 use crate::env::Env;
 use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
 use crate::scenario::Scenario;
 
-const PATIENCE: Duration = Duration::from_secs(4);
+/// A call to join may rightly wait for a whole rebalance.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whom a client wants to talk to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Goal {
-    Leader,
+    /// That of the partition with this index.
+    Leader(usize),
     Coordinator(String),
 }
 
-pub struct Line {
+/// Each open request has a note of the type `N`, which comes back with its answer.
+pub struct Line<N> {
     pub dice: Dice,
     host: Host,
     brokers: (usize, u16),
-    /// The connection, what it is for, and whether it is the one that was looked for.
-    socket: Option<(Socket, Goal, bool)>,
-    /// The correlation ID of each open request, and when it was sent.
-    unanswered: VecDeque<(i32, Time)>,
+    goal: Goal,
+    socket: Option<Socket>,
+    /// All that it has ever opened.
+    sockets: BTreeSet<Socket>,
+    /// The lane that was last found. Going back there unasked meets owners that have been deposed.
+    found: Option<Address>,
+    /// The correlation ID of each open request, and when it was sent. A search has no note.
+    unanswered: VecDeque<(i32, Time, Option<N>)>,
     last_correlation: i32,
-    /// The last lane that was found for the other goal. Going back there unasked meets owners that have been deposed.
-    known: Vec<(Goal, Address)>,
 }
 
-impl Line {
-    pub fn new(host: Host, scenario: &Scenario, dice: Dice) -> Self {
-        let brokers = (scenario.brokers, scenario.lanes_max);
+pub struct Answer {
+    pub asked_at: Time,
+    correlation: i32,
+    frame: Bytes,
+}
+
+impl Answer {
+    pub fn to<R: Request>(self) -> R::Response {
+        kafka::parse::<R>(self.correlation, self.frame)
+    }
+}
+
+impl<N> Line<N> {
+    pub fn new(host: Host, goal: Goal, scenario: &Scenario, dice: Dice) -> Self {
+        let (brokers, unanswered) = ((scenario.brokers, scenario.lanes_max), VecDeque::new());
         Self {
             dice,
             host,
             brokers,
+            goal,
             socket: None,
-            unanswered: VecDeque::new(),
+            sockets: BTreeSet::new(),
+            found: None,
+            unanswered,
             last_correlation: 0,
-            known: Vec::new(),
         }
     }
 
-    /// Whether it is connected to the lane that it wants. If not, it is on its way there, and has no request open.
-    pub fn reach(&mut self, env: &mut Env, goal: &Goal) -> bool {
-        if self.unanswered.front().is_some_and(|&(_, sent)| env.now() - sent > PATIENCE) {
-            self.fail(env);
+    /// Whether it is connected to the lane that it wants. If not, it is on its way there.
+    pub fn reach(&mut self, env: &mut Env) -> bool {
+        if self.unanswered.front().is_some_and(|&(_, sent, _)| env.now() - sent > PATIENCE) {
+            self.search_again(env);
         }
-        match &self.socket {
-            Some((_, own, is_there)) if own == goal => return *is_there,
-            Some(_) => self.hang_up(env),
-            None => {}
-        }
-        if let Some(&(_, address)) = self.known.iter().find(|(known, _)| known == goal) {
-            self.socket = Some((env.connect(self.host, address), goal.clone(), true));
-            return false;
-        }
-        let any = Address {
-            host: Host::Broker(self.dice.index(self.brokers.0)),
-            port: self.dice.index(self.brokers.1.into()) as u16,
-        };
-        self.socket = Some((env.connect(self.host, any), goal.clone(), false));
-        match goal {
-            Goal::Leader => self.send(env, &kafka::metadata(TOPIC)),
-            Goal::Coordinator(group) => {
-                self.send(env, &FindCoordinatorRequest::default().with_key(kafka::text(group)))
+        if self.socket.is_none() {
+            let any = Address {
+                host: Host::Broker(self.dice.index(self.brokers.0)),
+                port: self.dice.index(self.brokers.1.into()) as u16,
+            };
+            self.socket = Some(env.connect(self.host, self.found.unwrap_or(any)));
+            self.sockets.extend(self.socket);
+            match &self.goal {
+                _ if self.found.is_some() => {}
+                Goal::Leader(_) => self.post(env, &kafka::metadata(TOPIC), None),
+                Goal::Coordinator(group) => {
+                    self.post(env, &FindCoordinatorRequest::default().with_key(kafka::text(group)), None)
+                }
             }
         }
-        false
+        self.found.is_some()
     }
 
-    pub fn open_requests(&self) -> usize {
-        self.unanswered.len()
+    /// Whether it is connected, and waits for no answer.
+    pub fn is_free(&mut self, env: &mut Env) -> bool {
+        self.reach(env) && self.unanswered.is_empty()
     }
 
-    pub fn send<R: Request>(&mut self, env: &mut Env, request: &R) {
-        let (socket, ..) = self.socket.as_ref().expect("it is connected");
+    pub fn open_requests(&self) -> impl Iterator<Item = &N> {
+        self.unanswered.iter().filter_map(|(.., note)| note.as_ref())
+    }
+
+    pub fn send<R: Request>(&mut self, env: &mut Env, request: &R, note: N) {
+        self.post(env, request, Some(note));
+    }
+
+    fn post<R: Request>(&mut self, env: &mut Env, request: &R, note: Option<N>) {
         self.last_correlation += 1;
-        self.unanswered.push_back((self.last_correlation, env.now()));
-        env.send(*socket, Packet::Kafka(kafka::frame(self.last_correlation, request).into()));
+        self.unanswered.push_back((self.last_correlation, env.now(), note));
+        let frame = kafka::frame(self.last_correlation, request);
+        env.send(self.socket.expect("it is connected"), Packet::Kafka(frame.into()));
     }
 
-    /// The next answer on this socket that is not about where to go, with the correlation ID that it must bear.
-    pub fn receive(&mut self, env: &mut Env, socket: Socket) -> Option<(i32, Bytes)> {
-        while let Some(packet) = env.receive(socket) {
-            let Some((_, goal, is_there)) = self.socket.clone().filter(|(own, ..)| *own == socket) else {
+    /// The next answer that is not about where to go, if this is its socket.
+    pub fn receive(&mut self, env: &mut Env, socket: Socket) -> Option<(N, Answer)> {
+        while self.sockets.contains(&socket) {
+            let packet = env.receive(socket)?;
+            if self.socket != Some(socket) {
                 continue;
-            };
-            let Packet::Kafka(frame) = packet else {
-                self.fail(env);
-                continue;
-            };
-            let (correlation, _) = self.unanswered.pop_front().expect("only requests are answered");
-            if is_there {
-                return Some((correlation, frame));
             }
-            let found = match goal {
-                Goal::Leader => {
-                    let answer = kafka::parse::<MetadataRequest>(correlation, frame);
-                    let leader = answer.topics[0].partitions.first().map(|partition| partition.leader_id);
-                    let code = answer.topics[0].error_code;
-                    ensure!(
-                        code != ResponseError::UnknownTopicOrPartition.code(),
-                        RightAnswer,
-                        "{TOPIC} is called unknown"
-                    );
-                    answer
-                        .brokers
-                        .into_iter()
-                        .find(|it| Some(it.node_id) == leader)
-                        .map(|it| (it.host, it.port))
-                }
-                Goal::Coordinator(_) => {
-                    let answer = kafka::parse::<FindCoordinatorRequest>(correlation, frame);
-                    (answer.error_code == 0).then_some((answer.host, answer.port))
-                }
+            let Packet::Kafka(frame) = packet else {
+                self.search_again(env);
+                continue;
             };
-            self.known.extend(found.map(|(host, port)| (goal, Address::parse(&format!("{host}:{port}")))));
+            let (correlation, asked_at, note) =
+                self.unanswered.pop_front().expect("only requests are answered");
+            let answer = Answer { asked_at, correlation, frame };
+            if let Some(note) = note {
+                return Some((note, answer));
+            }
+            self.found = self.lane_in(answer);
             self.hang_up(env);
         }
         None
     }
 
-    /// Whether an answer with this code is a success. After any other, which must be one that clients try again at, it hangs up.
-    pub fn accepts(&mut self, env: &mut Env, code: i16) -> bool {
-        let Some(error) = ResponseError::try_from_code(code) else { return true };
-        ensure!(error.is_retriable(), RightAnswer, "{:?} is refused for good, with {error:?}", self.host);
-        self.fail(env);
-        false
+    fn lane_in(&self, answer: Answer) -> Option<Address> {
+        let (host, port) = if let Goal::Leader(partition) = self.goal {
+            let answer = answer.to::<MetadataRequest>();
+            let topic = &answer.topics[0];
+            ensure!(
+                topic.error_code != Code::UnknownTopicOrPartition.code()
+                    && (topic.error_code != 0 || partition < topic.partitions.len()),
+                RightAnswer,
+                "the partition {partition} of {TOPIC} is called unknown"
+            );
+            let leader = topic.partitions.get(partition)?.leader_id;
+            answer.brokers.into_iter().find(|it| it.node_id == leader).map(|it| (it.host, it.port))?
+        } else {
+            let answer = answer.to::<FindCoordinatorRequest>();
+            (answer.error_code == 0).then_some((answer.host, answer.port))?
+        };
+        Some(Address::parse(&format!("{host}:{port}")))
+    }
+
+    /// Reacts to an answer's code. The error has a code only if the client must decide, which it can for those that it
+    /// `knows`. Any other would end it.
+    pub fn react(
+        &mut self,
+        env: &mut Env,
+        call: ApiKey,
+        code: i16,
+        knows: &[Code],
+    ) -> Result<(), Option<Code>> {
+        let Some(code) = Code::try_from_code(code) else { return Ok(()) };
+        match reaction_to(call, code) {
+            Reaction::Repeat => probe::reached("kafka: a client asks again on the same connection"),
+            Reaction::Search => self.search_again(env),
+            Reaction::Decide(code) if knows.contains(&code) => return Err(Some(code)),
+            Reaction::Decide(code) => {
+                violated!(RightAnswer, "the {call:?} of {} at {:?} fails with {code:?}", self.host, self.goal)
+            }
+        }
+        Err(None)
     }
 
     pub fn hang_up(&mut self, env: &mut Env) {
-        self.socket.take().into_iter().for_each(|(socket, ..)| env.close(socket));
+        self.socket.take().into_iter().for_each(|socket| env.close(socket));
         self.unanswered.clear();
     }
 
-    fn fail(&mut self, env: &mut Env) {
-        self.known.retain(|(goal, _)| self.socket.as_ref().is_none_or(|(_, own, _)| own != goal));
+    fn search_again(&mut self, env: &mut Env) {
+        self.found = None;
         self.hang_up(env);
     }
 }

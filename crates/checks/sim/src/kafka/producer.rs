@@ -1,68 +1,106 @@
-//! An idempotent producer, with up to five batches on their way. On a new connection it sends all of those again.
+//! An idempotent producer's batches for one partition, of which up to five lack a receipt.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kafka_protocol::messages::ProduceRequest;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::{ApiKey, ProduceRequest};
 use rig::kafka;
 
 use super::TOPIC;
-use super::audit::{Audit, value_of};
-use super::line::{Goal, Line};
+use super::line::Line;
+use super::records::{Records, value_of};
 use crate::env::Env;
 use crate::network::Socket;
 
 const BATCHES_MAX: usize = 5;
 
+/// The sequence numbers of its records.
+type Batch = Range<i32>;
+
+/// What a client does once a batch has been refused with a code that it tries again at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recovery {
+    /// It sends one batch at a time, until the refused ones have their receipts, as Java's does.
+    OneByOne,
+    /// It awaits the other answers, and then sends all that have failed, as librdkafka does.
+    AfterDraining,
+    /// It sends the batch again behind those that are on their way.
+    AtOnce,
+}
+
 pub struct Producer {
     number: usize,
-    line: Line,
-    /// The sequence numbers of each batch that has no receipt.
-    batches: VecDeque<Range<i32>>,
+    partition: usize,
+    line: Line<Batch>,
+    recovery: Recovery,
+    /// Those without a receipt.
+    batches: VecDeque<Batch>,
+    /// Where the last batch that was refused ends.
+    refused_until: i32,
     next: i32,
 }
 
 impl Producer {
-    pub fn new(number: usize, line: Line) -> Self {
-        Self { number, line, batches: VecDeque::new(), next: 0 }
+    pub fn new(number: usize, partition: usize, mut line: Line<Batch>) -> Self {
+        let recovery = line.dice.pick(&[Recovery::OneByOne, Recovery::AfterDraining, Recovery::AtOnce]);
+        Self { number, partition, line, recovery, batches: VecDeque::new(), refused_until: 0, next: 0 }
     }
 
-    pub fn tick(&mut self, env: &mut Env, may_send: bool) {
-        if may_send && self.line.dice.chance(0.02) {
+    /// It makes each further batch with the chance `eagerness`.
+    pub fn tick(&mut self, env: &mut Env, eagerness: f64, records: &mut Records) {
+        if self.line.dice.chance(eagerness / 20.0) {
             self.line.hang_up(env);
         }
-        while may_send && self.batches.len() < BATCHES_MAX && self.line.dice.chance(0.4) {
-            let first = self.next;
-            self.next += self.line.dice.pick(&[1, 1, 2, 7]);
-            self.batches.push_back(first..self.next);
+        while self.batches.len() < BATCHES_MAX && self.line.dice.chance(eagerness) {
+            let batch = self.next..self.next + self.line.dice.pick(&[1, 1, 2, 7]);
+            batch.clone().for_each(|number| records.on_made((self.number, number), env.now()));
+            self.next = batch.end;
+            self.batches.push_back(batch);
         }
-        if self.batches.is_empty() || !self.line.reach(env, &Goal::Leader) {
-            return;
-        }
-        for numbers in self.batches.iter().skip(self.line.open_requests()) {
-            let values = numbers.clone().map(|number| value_of((self.number, number)));
-            self.line
-                .send(env, &kafka::produce(TOPIC, kafka::batch(self.number as i64, numbers.start, values)));
+        let Some(oldest) = self.batches.front().filter(|_| self.line.reach(env)) else { return };
+        let open = Vec::from_iter(self.line.open_requests().cloned());
+        let room = match self.recovery {
+            Recovery::OneByOne | Recovery::AfterDraining
+                if oldest.start < self.refused_until && !open.is_empty() =>
+            {
+                0
+            }
+            Recovery::OneByOne if oldest.start < self.refused_until => 1,
+            _ => BATCHES_MAX,
+        };
+        for batch in self.batches.iter().filter(|batch| !open.contains(batch)).take(room) {
+            let values = batch.clone().map(|number| value_of((self.number, number)));
+            let mut request = kafka::produce(TOPIC, kafka::batch(self.number as i64, batch.start, values));
+            request.topic_data[0].partition_data[0].index = self.partition as i32;
+            self.line.send(env, &request, batch.clone());
         }
     }
 
-    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket, audit: &mut Audit) {
-        while let Some((correlation, frame)) = self.line.receive(env, socket) {
-            let answer = kafka::parse::<ProduceRequest>(correlation, frame);
+    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket, records: &mut Records) {
+        while let Some((batch, answer)) = self.line.receive(env, socket) {
+            let answer = answer.to::<ProduceRequest>();
             let receipt = &answer.responses[0].partition_responses[0];
-            // Every earlier batch has its receipt, so this one is neither out of order nor of an unknown producer.
-            if self.line.accepts(env, receipt.error_code) {
-                let numbers = self.batches.pop_front().expect("it has been sent");
-                (receipt.base_offset..)
-                    .zip(numbers)
-                    .for_each(|(offset, number)| audit.note(offset, (self.number, number)));
+            match self.line.react(env, ApiKey::Produce, receipt.error_code, &[Code::DuplicateSequenceNumber])
+            {
+                Ok(()) => (receipt.base_offset..)
+                    .zip(batch.clone())
+                    .filter(|_| receipt.base_offset >= 0)
+                    .for_each(|(offset, number)| records.note(offset, (self.number, number))),
+                Err(Some(_)) => probe::reached("kafka: a receipt has no offset"),
+                Err(None) => {
+                    self.refused_until = self.refused_until.max(batch.end);
+                    continue;
+                }
             }
+            self.batches.retain(|other| *other != batch);
         }
     }
 
     pub fn unfinished(&self) -> Option<String> {
-        self.batches
+        let Self { number, partition, batches, .. } = self;
+        batches
             .front()
-            .map(|numbers| format!("Kafka's producer {} has no receipt for {numbers:?}", self.number))
+            .map(|batch| format!("Kafka's producer {number} has no receipt for {batch:?} in {partition}"))
     }
 }

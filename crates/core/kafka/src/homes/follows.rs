@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lane::ClientId;
 use ledger::Time;
+use probe::Bug;
 use smol_str::SmolStr;
 use topics::groups::{Follow, Followed};
 use topics::stored::GroupPartition;
@@ -103,6 +104,9 @@ impl Follows {
 
     /// Has these letters sent, sooner or later, once the answer with this number has said that their causes are durable.
     pub fn want_after(&mut self, number: u64, follows: Vec<(Subject, Follow)>) {
+        if probe::planted(Bug::HoldLoosenedBeforeDurable) {
+            return follows.into_iter().for_each(|(subject, follow)| self.want(subject, follow));
+        }
         self.unsaved.insert(number, follows);
     }
 

@@ -11,6 +11,7 @@ use budget::Charge;
 use kafka_protocol::ResponseError as Code;
 use lane::ClientId;
 use ledger::{GenerationId, Time};
+use probe::Bug;
 use records::{HOMES, TopicName};
 use smol_str::SmolStr;
 use topics::StoredGroup;
@@ -194,7 +195,9 @@ impl Homes {
             Vec::from_iter(cx.lane.group_store(home)?.groups().iter().map(copy))
         {
             // The last owner may have gone before its last records were followed.
-            partitions.into_iter().for_each(|partition| self.follows.mark((key.clone(), partition)));
+            if !probe::planted(Bug::SuccessorLeavesHolds) {
+                partitions.into_iter().for_each(|partition| self.follows.mark((key.clone(), partition)));
+            }
             self.groups.insert(key.clone(), Group::new(&key, saved, must_rebalance, cx));
             self.settle(&key, cx);
         }

@@ -300,6 +300,12 @@ impl Roller {
         env: &mut Env,
     ) -> Result<(), Loss> {
         self.rest(env);
+        let reply = match reply {
+            MetaReply::Unknown if probe::planted(Bug::RollWithoutProbe) => {
+                MetaReply::Shard(Some(self.record.clone()))
+            }
+            reply => reply,
+        };
         let MetaReply::Shard(found) = reply else {
             probe::reached("roll: not begun without the metadata store");
             return Ok(());

@@ -281,6 +281,20 @@ fn before_an_upgrade_is_finalized_the_first_ack_in_a_transaction_begins_the_refu
     assert_eq!(application.offered_again(), 0b111);
 }
 
+/// The simulator's workers spare a cluster that began at this level such an ack, so only this test shows it.
+#[test]
+#[should_panic(expected = "a message is lost")]
+fn known_issue_at_the_first_level_a_plain_ack_spares_a_message_whose_first_ack_was_lost() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    run(&mut application.rig, Verb::AllowBatches);
+    application.rig.shared.level = ledger::Level::ONE;
+    let id = application.rig.begin();
+    let call = application.rig.shared.complete_call(B, 1, announcement_of(id));
+    application.rig.call("", call).unwrap();
+    application.work_through([(0b001, Step::Cut), (0b010, Step::Plain)].into_iter());
+    assert_eq!(application.offered_again() & 0b001, 0b001);
+}
+
 #[test]
 fn a_cumulative_ack_covers_no_later_message_whose_transaction_was_aborted() {
     let mut application = Application::new(SubType::Exclusive, false, 2);
