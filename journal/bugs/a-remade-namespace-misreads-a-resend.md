@@ -8,4 +8,4 @@
 
 **Proposed fix.** Keep a deleted namespace's versions for the same day. Refuse a send whose number is spent, since nobody can decode it.
 
-**Test.** The case `schemas/remade-namespace-misreads-a-resend`, which is expected to fail.
+**Test.** The case `schemas/remade-namespace-misreads-a-resend`, which is expected to fail. On a busy machine the producer can make its topic again during the deletion, which is then refused, and the case ends as not set up. It should repeat the deletion.
