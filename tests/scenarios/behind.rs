@@ -35,6 +35,10 @@ fn rehearse(topics: u64, settings: &[&str], memory_max: usize) {
     for setting in [&["threads=1", "balance=false"], settings].concat() {
         cluster.configure("broker", setting);
     }
+    // So would the takeover of a broker that a busy machine has starved. One that is killed is replaced at once all the same.
+    for role in ["broker", "storage"] {
+        cluster.configure(role, "failover_millis=20000");
+    }
     cluster.start_all();
     let [victim, survivor] = ["broker-0", "broker-1"].map(|name| cluster.node(name).ports[0]);
     let owners = by_owner(survivor, 0..topics);
