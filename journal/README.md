@@ -23,7 +23,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 
 ## Records
 
-[The limits that were set for 0.2.0](limits-of-0.2.0.md) has the final figure of each, with the misses first. [What is left on the way to 0.2.0](open-work.md) lists the open work, with the next step of each.
+[The limits that were set for 0.2.0](limits-of-0.2.0.md) has the final figure of each, with the misses first. [What is left on the way to 0.2.0](open-work.md) lists the open work, with the next step of each, and [the second hunt's leads](leads-of-the-second-hunt.md) what nobody has followed.
 
 [The figures of 0.2.0](figures-of-0.2.0.md), [earlier measurements](measurements.md), [the cost of the fixes](cost-of-the-fixes.md), [the simulator's long runs](soaks.md), [the promise check's runs](promise-check-runs.md) and the changes [up to `dafac1f`](changes-up-to-dafac1f.md), [up to release 0.1.0](changes-up-to-0.1.0.md) and [up to release 0.2.0](changes-up-to-0.2.0.md).
 

@@ -1,8 +1,44 @@
 # What is left on the way to 0.2.0
 
-**This is a record** of what had been tried and was still open at release 0.2.0, after [two runs at full size](full-size.md). [The known issues](../docs/reference/known-issues.md) have what a user can meet. Each line links to the entry with the figures.
+**This is a record** of what has been tried and is still open before release 0.2.0, after [two runs at full size](full-size.md). [The known issues](../docs/reference/known-issues.md) have what a user can meet. Each line links to the entry with the figures.
 
-## Losses and wrong answers
+## After the second hunt
+
+Testers found 141 scripts that broke a promise at `1ecf8a5c`. Of the 136 that ran again on the later work, 16 passed, and two of those only by chance. Six more testers then found about 50. [The expected failures](../tests/cases/expected-failures.txt) have what is still open, each with its cause in [a file of its own](bugs/README.md), and [the leads](leads-of-the-second-hunt.md) what nobody has followed.
+
+### Losses and wrong answers that have a fix left to try
+
+| Open | The next step |
+|---|---|
+| A frozen broker dates messages late, so they expire early (`expiry/frozen-broker-dates-late`). | Put a clock into the replies to appends. |
+| **The fix for the clocks brought a wrong answer:** a date that is given in doubt outlasts the doubt (`expiry/doubt-dates-the-future`). It stays, since the old bug was a loss. | Roll when the doubt ends, since `Entries::stored_before` goes by a ledger's closing. |
+| Kafka's offsets repeat after disks are put back in place. | Go by the change time of a file that each start rewrites. |
+| A default Kafka group skips what came to a quiet partition with history. | Tell a member the place from which it last fetched. |
+| KafkaJS drops records when a partition moves. | Pass a produce on to the new owner, so that no partition of a request fails alone. |
+| Sends that cross a namespace's deletion are decoded wrongly. | Keep its schemas for a day. `namespaces::remove` now demands that its usage be zero. |
+| One key is with two Key_Shared consumers. | Divide a batch at its delivery. To route only batches of one key by that key would break the order among Kafka's own records, which holds today. |
+| A resend's receipt lacks its ID. | Save each fingerprint's generation. |
+| `migrate` leaves a gap after retention, and does not copy older messages back. | Compare the two sides' starts. |
+| Storage nodes that are set up by hand on one machine confirm alone, and relabelling nodes can end the rule of two racks. Neither has a test. | |
+| K7, K12, K33, K35's partitions and K37 have a row of the known issues and no test. K22, K38, K48, K51, K63 and the console's rows 2, 3, 5 and 6 have neither. The numbers are those of the hunt's list. | Give them tests. |
+
+### What the fixes still owe
+
+- **Their cost is not measured.** `kafka = true` is now the default, which copies each entry once and adds 11 bytes. On a busy machine the main job took 39.2 to 46.4 µs a message, against 40.4 to 41.3 before. The top rate, large batches and MQTT's extra note for acks were not timed. The optimisation profile is stale.
+- **These have had no independent attempt:** the mends of what the testers of the fixes found, a revocation's wait for its owners, the waiting attaches, a Produce of over 5 MiB, the gateways' checks, and the end of a partition after a takeover. The keeper's relief, `finalize` and the export's numbers were only read. The script that showed the keeper's bug no longer sets up, since `cluster init` refuses its racks.
+- **`CONTROL=1` and the variants ran for only about half of the finds**, and several new tests were never seen to fail without their fix. The hunt's whole list has not run on the merged code.
+- **Four replaced tests are a little weaker.** The clocks' test no longer checks `is_borne_out`. The owner's test of racks no longer drains a live last node. `archive/lost-node-has-no-history-to-repair` no longer notices empty generations that stay. The simulator's gaps of offsets need only a restore or a rebuild in the run.
+- `ledgerline consume` without `--to` should wait for a topic that does not exist yet. It fails instead, which the changelog says. Behind a socket it still acks what nobody has read.
+- The weakened promises W1 to W29, the 15 passages that contradict each other, and the loosened checks other than C1, C2 and C7 have not been gone through.
+- The checks still lack: `cluster status` against the disks, Kafka's topics that are deleted or grown, stretched input for MQTT and HTTP, a cap on the fuzzers' time, and MQTT in the secured case.
+- CI's cases and scenarios have not had five runs beside other load. The drill `FitfulNodes` passes with its limit of 32 rolls, and has had 36 other seeds, not 100.
+- `schemas/remade-namespace-misreads-a-resend` sometimes fails to set up, and should repeat its deletion.
+
+### For the work on speed
+
+`limits/` in the cases has the hunt's five limits, scaled to 4 GB, and two new ones: slow services keep a feed's turn, and busy lanes share one node beyond its rate.
+
+## Older losses and wrong answers
 
 | Open | The next step |
 |---|---|
@@ -101,9 +137,9 @@ The figures marked *quiet* are one run each of `make drills`' scenes, at `7e4b10
 
 ## Upgrades
 
-**Level 2 is released with 0.2.0, and its golden files are frozen.** The next change to a stored or transmitted format must begin level 3, for which the golden tests have no folder yet.
+**Level 2 may still grow by appending, and must be frozen at the release**, by the first line of its golden files. Level 3 has no folder in the golden tests yet. [A fixture and a bucket](../tests/fixtures/1ecf8a5c) that `1ecf8a5c` wrote open in CI, and `upgrade/early-build-is-mixed-by-mistake` mixes its nodes with this build's outside CI. That case has no client of Kafka's.
 
-[The drill of an upgrade](roster.md#the-drill) missed its limits in its first run, on a very busy machine. [The chart's job](roster.md) has never run in a container, and the image's `kubectl` has never been installed. The crates' version is still 0.1.0.
+[The drill of an upgrade](roster.md#the-drill) missed its limits in its first run, on a very busy machine. [The chart's job](roster.md) has never run in a container, and the image's `kubectl` has never been installed.
 
 ## Regions
 

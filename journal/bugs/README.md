@@ -788,6 +788,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Two namesakes on an unknown client made one message of two](unknown-namesakes-mixed-their-chunks.md)
 - [Two subjects with one producer name were told a stale last sequence ID](namesakes-were-told-a-stale-number.md)
 - [Two targets took the last repair from each other for ever](two-targets-stole-the-last-repair.md)
+- [Two tests failed in their set-up, for no fault of the product's](two-tests-assumed-too-much.md)
 - [Two things that `e6206ed` did not save are missed once, at the upgrade](what-an-earlier-build-did-not-save.md)
 - [Two waits inside Java's client, which no broker can end](two-waits-inside-the-java-client.md)
 - [Under a time to live, receipts came in bursts while the disks were behind](receipts-came-in-bursts.md)
