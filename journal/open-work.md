@@ -28,6 +28,11 @@ Testers found 141 scripts that broke a promise at `1ecf8a5c`. Of the 136 that ra
 - **These have had no independent attempt:** the mends of what the testers of the fixes found, a revocation's wait for its owners, the waiting attaches, a Produce of over 5 MiB, the gateways' checks, and the end of a partition after a takeover. The keeper's relief, `finalize` and the export's numbers were only read. The script that showed the keeper's bug no longer sets up, since `cluster init` refuses its racks.
 - **`CONTROL=1` and the variants ran for only about half of the finds**, and several new tests were never seen to fail without their fix. The hunt's whole list has not run on the merged code.
 - **Four replaced tests are a little weaker.** The clocks' test no longer checks `is_borne_out`. The owner's test of racks no longer drains a live last node. `archive/lost-node-has-no-history-to-repair` no longer notices empty generations that stay. The simulator's gaps of offsets need only a restore or a rebuild in the run.
+- **A review of the last changes to tests found four more gaps.** Each has a small repair.
+  - The scenario `behind` allows 20 s before a failover, so it misses a lane that its own backlog stalls for 2 to 10 s. Set that only where `DEFAULT_FAILOVER` is unset.
+  - With a limit that evicts, the simulator's `Audit::check_gap` excuses every record that a Kafka group skips. Excuse only those beyond the limit. With retention, one unanswered deletion also ends that group's check.
+  - No test of the gateways' releases covers `has_refuge` in `plan`. Let both brokers miss one check fewer than death takes, move two shards to a third, and demand that everything is kept.
+  - `regions/two.py` no longer promotes a standby that has racks. Append `rack`, as `slow_links.py` does.
 - `ledgerline consume` without `--to` should wait for a topic that does not exist yet. It fails instead, which the changelog says. Behind a socket it still acks what nobody has read.
 - The weakened promises W1 to W29, the 15 passages that contradict each other, and the loosened checks other than C1, C2 and C7 have not been gone through.
 - The checks still lack: `cluster status` against the disks, Kafka's topics that are deleted or grown, stretched input for MQTT and HTTP, a cap on the fuzzers' time, and MQTT in the secured case.
