@@ -39,6 +39,19 @@ Testers found 141 scripts that broke a promise at `1ecf8a5c`. Of the 136 that ra
 - CI's cases and scenarios have not had five runs beside other load. The drill `FitfulNodes` passes with its limit of 32 rolls, and has had 36 other seeds, not 100.
 - `schemas/remade-namespace-misreads-a-resend` sometimes fails to set up, and should repeat its deletion.
 
+### Tests that failed on a starved machine
+
+The scenarios and CI's cases of `51ad9b32` ran once beside the simulator's tests, at a load of 200 to 330 on 32 cores, with stalled disks and a host that withheld up to a third of the processors. Of 387 cases one failed, and of 273 scenarios 15. They are all still enabled. Trace them first, since a busy CI machine can meet the same.
+
+| What showed | Where |
+|---|---|
+| etcd took longer than 750 ms, and the test did not try again. | The case `upgrade/dafac1f-losses`, `the_java_admin_client` and `the_catalogue_outlives_any_number_of_restores` |
+| A request was refused or went unanswered, probably for the same reason. | `an_earlier_builds_topic_with_a_feeds_name_is_not_deleted_as_a_feed_and_can_grow`, `two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too`, `a_file_system_that_runs_out_serves_recovery_and_reads_and_resumes_with_no_restart`, `many_honest_clients_send_and_receive_the_largest_messages_at_once` and `a_power_cut_leaves_what_many_shards_have_written_at_once` |
+| A client's `start` or `verify`, or a repair, outlasted the test's patience. None is traced. | `etcd_is_lost_under_load_and_then_again_with_a_whole_rack`, `losing_each_member_in_turn_and_so_the_leader_interrupts_nothing`, `a_minute_without_quorum_interrupts_nothing`, `a_silent_node_is_replaced_and_a_second_can_then_be_lost`, `every_disk_is_corrupted_in_turn`, `every_disk_is_rolled_back_in_turn` and `no_two_seats_share_a_rack_and_so_a_whole_rack_can_be_lost` |
+| No thread reached its eleventh `unlink`, so the fault was never dealt. It passed alone, and may depend on chance. | `a_failed_write_or_sync_stops_the_storage_node_and_is_never_acknowledged` |
+
+**The 50,000 fresh seeds have not run on the merged code.** A run from seed 14330000000000 was ended after six minutes, to leave the machine to CI, and has no result.
+
 ### For the work on speed
 
 `limits/` in the cases has the hunt's five limits, scaled to 4 GB, and two new ones: slow services keep a feed's turn, and busy lanes share one node beyond its rate.
