@@ -50,7 +50,7 @@ The scenarios and CI's cases of `51ad9b32` ran once beside the simulator's tests
 | A client's `start` or `verify`, or a repair, outlasted the test's patience. None is traced. | `etcd_is_lost_under_load_and_then_again_with_a_whole_rack`, `losing_each_member_in_turn_and_so_the_leader_interrupts_nothing`, `a_minute_without_quorum_interrupts_nothing`, `a_silent_node_is_replaced_and_a_second_can_then_be_lost`, `every_disk_is_corrupted_in_turn`, `every_disk_is_rolled_back_in_turn` and `no_two_seats_share_a_rack_and_so_a_whole_rack_can_be_lost` |
 | No thread reached its eleventh `unlink`, so the fault was never dealt. It passed alone, and may depend on chance. | `a_failed_write_or_sync_stops_the_storage_node_and_is_never_acknowledged` |
 
-**`it_answers_an_operators_five_questions` failed in CI on `51ad9b32`**, at a load of about 150, and had passed in the run above. It is marked `#[ignore]`, which is no fix. Trace it, and enable it again.
+**`it_answers_an_operators_five_questions` failed in CI on `51ad9b32`**, at a load of 150 to 210, and had passed in the run above. So did `what_a_killed_process_left_unsynced_is_synced_before_it_is_delivered`, which guards against a loss, and `the_same_with_the_default_memory_and_as_many_topics_in_each_lane_as_harbormesh_has`, which has not passed since its last change. Their messages were lost when the run was ended. All three are marked `#[ignore]`, which is no fix. Trace them, and enable them again.
 
 **The 50,000 fresh seeds have not run on the merged code.** A run from seed 14330000000000 was ended after six minutes, to leave the machine to CI, and has no result.
 
