@@ -41,7 +41,7 @@ Testers found 141 scripts that broke a promise at `1ecf8a5c`. Of the 136 that ra
 
 ### Tests that failed on a starved machine
 
-The scenarios and CI's cases of `51ad9b32` ran once beside the simulator's tests, at a load of 200 to 330 on 32 cores, with stalled disks and a host that withheld up to a third of the processors. Of 387 cases one failed, and of 273 scenarios 15. They are all still enabled. Trace them first, since a busy CI machine can meet the same.
+The scenarios and CI's cases of `51ad9b32` ran once beside the simulator's tests, at a load of 200 to 330 on 32 cores, with stalled disks and a host that withheld up to a third of the processors. Of 387 cases one failed, and of 273 scenarios 15. The scenarios are marked `#[ignore]`, which is no fix, and the case is out of `ci.txt`. Trace them first, and enable them again.
 
 | What showed | Where |
 |---|---|
